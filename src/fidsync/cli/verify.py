@@ -32,19 +32,21 @@ from fidsync.recovery.verification.checkpoint import (
     CheckpointLocation,
     CheckpointWriter,
     Comparison,
+    Scope,
 )
 from fidsync.recovery.verification.compare import (
     CONFIG_PATH_VARIABLE,
     SnapshotHandle,
     SourceComparer,
 )
+from fidsync.recovery.verification.partial import Coverage
 from fidsync.recovery.verification.resync import resync_inodes
 from fidsync.recovery.verification.scrub import Scrubber
 from fidsync.recovery.verification.sharing import verify_on_hosts
 from fidsync.recovery.verification.verify import Verification, Verifier
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.commits.chain import REPAIR_COMMAND
-from fidsync.repository.format.manifest import get_manifest_key
+from fidsync.repository.format.manifest import Manifest, get_manifest_key
 from fidsync.repository.maintenance.copies import find_deleted_sequence
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.factory import open_store
@@ -61,6 +63,21 @@ def run_command(
     is_against_source: Annotated[
         bool, typer.Option("--against-source", help="Compare a new point with its snapshot.")
     ] = False,
+    changed_since_point_id: Annotated[
+        int | None,
+        typer.Option(
+            "--changed-since",
+            metavar="POINT",
+            min=1,
+            help="Check the files changed after this point.",
+        ),
+    ] = None,
+    sample_fraction: Annotated[
+        float | None,
+        typer.Option(
+            "--sample", metavar="FRACTION", help="Check this fraction of the other files."
+        ),
+    ] = None,
     is_repair: Annotated[
         bool, typer.Option("--repair", help="Repair metadata, and with -c also data.")
     ] = False,
@@ -80,8 +97,8 @@ def run_command(
 ) -> None:
     """Check the checksums of all retained data, and the tree of the newest recovery point.
 
-    Hosts that run the same command share the work. The exit code is 3 if there is damage or a
-    difference.
+    With --changed-since or --sample, the check is partial. Hosts that run the same command share
+    the work. The exit code is 3 if there is damage or a difference.
     """
     if is_against_source and config_path is None:
         raise ConfigurationError("--against-source reads the source; use -c FILE")
@@ -89,6 +106,9 @@ def run_command(
         raise ConfigurationError(
             "--against-source creates its own points, so it excludes --point and --at"
         )
+    if sample_fraction is not None and not 0 < sample_fraction <= 1:
+        raise ConfigurationError(f"--sample must be above 0 and at most 1, not {sample_fraction}")
+    scope = Scope(changed_since_point_id, sample_fraction)
     bytes_per_second = None if rate_text is None else parse_rate(rate_text)
     if is_repair and (location := url or (config_path and load_config(config_path).repository)):
         _supersede_lost_manifest(location)
@@ -96,7 +116,9 @@ def run_command(
     if config_path:
         os.environ[CONFIG_PATH_VARIABLE] = str(config_path)
     point_id = select_point(repository, point_id, time_text)
-    repository_id = repository.chain.read_newest().repository_id
+    newest_manifest = repository.chain.read_newest()
+    repository_id = newest_manifest.repository_id
+    _validate_base_point(newest_manifest, changed_since_point_id, point_id)
     deleted_sequence = find_deleted_sequence(repository)
     if deleted_sequence and is_repair:
         print_warning(
@@ -123,6 +145,7 @@ def run_command(
             repository_url=repository.store.url if checkpoint_path else None,
             point_id=point_id,
             comparison=comparison,
+            scope=None if scope == Scope() else scope,
         )
         writer = CheckpointWriter(location, initial)
         if writer.is_resumed:
@@ -161,7 +184,7 @@ def run_command(
                 )
 
     digest = digest_command(
-        repository_id, point_id, is_against_source, is_repair, bool(config_path)
+        repository_id, point_id, is_against_source, is_repair, bool(config_path), scope
     )
     with show_progress() as report_progress:
         verification = verify_on_hosts(
@@ -179,12 +202,37 @@ def run_command(
     if not verification.is_intact:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
     if not as_json:
+        print_line(_summarize_success(verification, is_against_source))
+
+
+def _validate_base_point(manifest: Manifest, base_id: int | None, point_id: int | None) -> None:
+    """The point can have been pruned."""
+    if base_id is None:
+        return
+    if base_id > manifest.last_point_id or base_id in manifest.abandoned_point_ids:
+        raise ConfigurationError(
+            f"--changed-since {base_id} names no point of this repository; "
+            "`fidsync points` lists them"
+        )
+    if point_id is not None and base_id > point_id:
+        raise ConfigurationError(f"--changed-since {base_id} follows the checked point {point_id}")
+
+
+def _summarize_success(verification: Verification, is_against_source: bool) -> str:
+    point_id = verification.point_id
+    if verification.partial:
+        result = "No damage found in this partial check."
+        if not is_against_source:
+            return result
+        result += f" The covered files of point {point_id} match the source"
+    else:
         result = "equals the source" if is_against_source else "is a valid tree"
-        if earlier_ids := set(verification.compared_point_ids) - {verification.point_id}:
-            result += f" (compared in parts, from point {min(earlier_ids)} on)"
-        if is_against_source and verification.excluded_files:
-            result += ", except for the data of excluded files"
-        print_line(f"No damage found. Point {verification.point_id} {result}.")
+        result = f"No damage found. Point {point_id} {result}"
+    if earlier_ids := set(verification.compared_point_ids) - {point_id}:
+        result += f" (compared in parts, from point {min(earlier_ids)} on)"
+    if is_against_source and verification.excluded_files:
+        result += ", except for the data of excluded files"
+    return result + "."
 
 
 def _supersede_lost_manifest(url: str) -> None:
@@ -201,6 +249,8 @@ def _print_verification(verification: Verification) -> None:
         f"Checked {verification.run_count:,} table runs and {verification.chunk_count:,} chunks "
         f"({filesize.decimal(verification.data_bytes)})."
     )
+    if verification.partial:
+        _print_coverage(verification, verification.partial)
     if copy_count := len(verification.damaged_copies):
         print_line(
             f"Objects with one intact copy: {copy_count:,}. Receivers and --repair add another."
@@ -222,6 +272,28 @@ def _print_verification(verification: Verification) -> None:
         _print_paths(problem.paths)
     if verification.resynced_point_id:
         print_line(f"These inodes were resynced in point {verification.resynced_point_id}.")
+
+
+def _print_coverage(verification: Verification, coverage: Coverage) -> None:
+    subjects = []
+    if (base_id := coverage.changed_since_point_id) is not None:
+        subjects.append(f"{coverage.changed_inode_count:,} inodes changed since point {base_id}")
+    if coverage.sample_fraction:
+        count, noun = coverage.sampled_inode_count, "others" if subjects else "inodes"
+        subjects.append(f"a sample of {count:,} {noun} (--sample {coverage.sample_fraction:g})")
+    print_line(
+        f"Partial check of point {verification.point_id}, which has {coverage.entry_count:,} "
+        f"entries: {' and '.join(subjects)}."
+    )
+    omissions = ["all other files", "older versions", "reachability from the root"]
+    if not coverage.has_link_check:
+        omissions.append("link counts, because the parent index is being rebuilt")
+    print_line(f"Not checked: {'; '.join(omissions)}.")
+    if base_id is not None and not coverage.has_source_changes:
+        cause = "The source was not read"
+        if verification.compared_point_ids:
+            cause = f"The source cannot list its changes since point {base_id}"
+        print_line(f"{cause}, so a file whose change replication missed counts as unchanged.")
 
 
 def _print_paths(paths: list[bytes]) -> None:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import msgspec
 from pyroaring import BitMap64
 
+from fidsync.changelog.fid import default_to_empty
 from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
@@ -25,15 +26,32 @@ MARKER_SUFFIX = ".marker"  # See `CheckpointFile`.
 _MAX_STORED_AGE_SECONDS = 3600
 
 
+FidRange = tuple[int, int]  # The end is exclusive.
+
+
+class Scope(msgspec.Struct, frozen=True):
+    """The options --changed-since and --sample, which make a check partial."""
+
+    changed_since_point_id: int | None = None
+    sample_fraction: float | None = None
+
+
 class Comparison(msgspec.Struct):
-    """The position of the comparison with the source."""
+    """The position of a pass over files: the comparison with the source, or a partial check."""
 
     epoch: int = 1  # The position and the problems have the FIDs of its source.
-    table_index: int = 0
-    next_key: tuple[int, int] = (0, 0)  # A FID and an offset.
-    row_count: int = 0
+    table_index: int = 0  # The number of finished tables. `inodes` and `chunks` end together.
+    # A FID and an offset. Earlier releases stored the position in one table as `next_key`.
+    next_file_key: tuple[int, int] = (0, 0)
+    inode_count: int = 0
     point_ids: list[int] = []  # Of each snapshot that was used.
     problems: dict[str, BitMap64] = {}
+    # The pass has read all covered chunks that were written up to this point.
+    checked_point_id: int | None = None
+    sample_ranges: list[FidRange] | None = None  # Sorted and disjoint. None until they are chosen.
+    unsampled_ranges: list[FidRange] = []  # What this sample leaves to the next ones.
+    changed_inode_count: int = 0
+    lacks_source_changes: bool = False  # A snapshot could not list its changes.
 
 
 class TreeCheck(msgspec.Struct):
@@ -43,18 +61,15 @@ class TreeCheck(msgspec.Struct):
     first_cut_time_ns: int  # A rollback can reuse `point_id`.
     step_index: int = 0
     next_key: bytes = b""  # In MessagePack. Empty at the start of a step or a level.
-    inode_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    directory_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    dataless_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    named_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    parent_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    reachable_fids: BitMap64 = msgspec.field(
-        default_factory=BitMap64
-    )  # Of the levels that are listed.
-    level_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    child_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
-    # Arrow streams. The rows of each file sum to its link count minus the number of its entries.
-    link_balances: list[bytes] = []
+    # See `links`. Both are 0 in each bucket whose links are consistent.
+    count_digests: bytes = b""
+    index_digests: bytes = b""
+    next_bucket: int = 0  # The inconsistent buckets before it have been searched.
+    # The walk removes those that it reaches from both sets.
+    directory_fids: BitMap64 = default_to_empty()
+    parent_fids: BitMap64 = default_to_empty()
+    level_fids: BitMap64 = default_to_empty()
+    child_fids: BitMap64 = default_to_empty()
     problems: dict[str, BitMap64] = {}
 
 
@@ -67,6 +82,8 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     marker_identity: str | None = None  # See `_read_identity`.
     point_id: int | None  # None for all retained points, or with `comparison`.
     comparison: Comparison | None = None
+    scope: Scope | None = None  # None for a full check.
+    partial_check: Comparison | None = None  # With `scope`, and without `comparison`.
     last_object_key: str = ""  # Runs and FID sets are checked in key order.
     damaged_object_keys: set[str] = set()  # A resumed run checks these again.
     # Epoch, FID, offset and point ID. A batch can end between two versions of a chunk.
@@ -74,7 +91,8 @@ class Checkpoint(msgspec.Struct, kw_only=True):
     chunk_count: int = 0
     data_bytes: int = 0
     damaged_fids: dict[str, BitMap64] = {}  # By pack key.
-    tree_check: TreeCheck | None = None
+    # The `tree_check` of earlier releases has other steps, and is ignored.
+    tree_check: TreeCheck | None = msgspec.field(default=None, name="tree_progress")
     save_time: float = 0
 
 
@@ -200,10 +218,13 @@ class CheckpointWriter:
         self.is_resumed = self.checkpoint is not initial
         self._location = location
         self._save_time = time.monotonic()
-        scopes = {(c.repository_id, c.point_id, c.comparison is None) for c in (saved, initial)}
+        scopes = {
+            (c.repository_id, c.point_id, c.comparison is None, c.scope) for c in (saved, initial)
+        }
         if len(scopes) > 1:
             raise ConfigurationError(
-                "--checkpoint belongs to another repository, --point or use of --against-source"
+                "--checkpoint belongs to another repository, --point, --changed-since, --sample "
+                "or use of --against-source"
             )
 
     def save_periodically(self) -> None:

@@ -8,13 +8,12 @@ proceeds in FID order, and continues with a new point and its snapshot every few
 """
 
 import functools
-import itertools
 import os
 import stat
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import AbstractContextManager, suppress
+from contextlib import AbstractContextManager, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,22 +28,28 @@ from fidsync.changelog.columns import (
     is_in_bitmap,
     to_bitmap,
 )
-from fidsync.changelog.fid import ROOT_FID
+from fidsync.changelog.fid import MAX_FID
 from fidsync.changelog.ranges import END, split_ranges, subtract_ranges
 from fidsync.config import load_config
 from fidsync.recovery.points.handle import (
     ViewHandle,
     create_handle,
-    open_cached_repository,
     open_cached_view,
 )
-from fidsync.recovery.points.reader import read_extents
 from fidsync.recovery.points.tree import get_directory_fids, get_excluded_fids
 from fidsync.recovery.progress import ReportProgress
+from fidsync.recovery.verification.changes import find_change_cursor
 from fidsync.recovery.verification.checkpoint import CheckpointWriter, Comparison
-from fidsync.recovery.verification.structure import Problems, add_problems, select_included_fids
-from fidsync.recovery.workers import WorkerPool, take_until
-from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES, Table
+from fidsync.recovery.verification.file_pass import (
+    BATCH_INODE_COUNT,
+    FINISHED_TABLE_COUNT,
+    FilePass,
+)
+from fidsync.recovery.verification.files import FileKey, FileSummary, FileTask, run_file_task
+from fidsync.recovery.verification.rows import Problems, add_problems, select_included_fids
+from fidsync.recovery.verification.tasks import run_divisible_tasks
+from fidsync.recovery.workers import WorkerPool
+from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.repository.query.damage import list_damage
 from fidsync.repository.query.damaged_chunks import split_by_length
 from fidsync.repository.query.links import read_links
@@ -53,7 +58,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 from fidsync.source.factory import open_source
 from fidsync.source.interface import Snapshot, Source
-from fidsync.source_errors import SnapshotMissingError, UnreadableFileError
+from fidsync.source_errors import BatchTooLargeError, SnapshotMissingError, UnreadableFileError
 
 # Each host has its own configuration file, so workers inherit its path, and tasks lack it.
 CONFIG_PATH_VARIABLE = "FIDSYNC_VERIFY_CONFIG"
@@ -61,7 +66,7 @@ SNAPSHOT_SECONDS = 300.0
 UNREADABLE_DESCRIPTION = "unreadable at the source, so not compared"
 
 _MAX_SNAPSHOT_LOSS_COUNT = 3  # In a row, once the timeout has passed.
-_BATCH_INODE_COUNT = 20_000
+_BATCH_INODE_COUNT = BATCH_INODE_COUNT
 _EXTENT_BATCH_BYTES = 64 << 30
 # A read changes the access time without a record.
 _COMPARED_COLUMNS = [
@@ -81,9 +86,25 @@ HoldSnapshot = Callable[[], AbstractContextManager[tuple[int, SnapshotHandle]]]
 
 
 class _CompareTask(NamedTuple):
-    view: ViewHandle
+    files: FileTask
     snapshot: SnapshotHandle
-    rows: pl.DataFrame
+
+    @property
+    def start(self) -> FileKey:
+        return self.files.start
+
+
+class _CompareResult(NamedTuple):
+    parts: list[_CompareTask]
+    summary: FileSummary | None
+
+
+class _FileRows(NamedTuple):
+    view: View
+    snapshot: Snapshot
+    rows: pl.DataFrame  # Of `inodes`. The first file of `chunks` can belong to an earlier task.
+    chunks: pl.DataFrame  # `RANGE_SCHEMA`, and an `index` in `data`.
+    data: list[bytes | None]
 
 
 class SourceComparer:
@@ -105,18 +126,15 @@ class SourceComparer:
         self._select_epoch(repository.read_manifest().epoch)
         losses = Counter[object]()
         first_loss_times: dict[object, float] = {}
-        while (comparison := self._comparison).table_index < len(_TABLES):
+        while (comparison := self._comparison).table_index < FINISHED_TABLE_COUNT:
             try:
                 with hold_snapshot() as (point_id, snapshot), repository.pin_manifest() as manifest:
                     view = repository.open_view(manifest, point_id)
                     comparison = self._select_epoch(view.point.epoch)
                     comparison.point_ids.append(point_id)
-                    if not self._compare_point(create_handle(repository, view), snapshot):
-                        description = "metadata is damaged, so the comparison with the source ended"
-                        comparison.problems[description] = BitMap64([ROOT_FID])
-                        comparison.table_index = len(_TABLES)
+                    self._compare_point(create_handle(repository, view), snapshot)
             except SnapshotMissingError:  # Another sender has become the coordinator.
-                losses[position := (comparison.table_index, comparison.next_key)] += 1
+                losses[position := comparison.next_file_key] += 1
                 deadline = first_loss_times.setdefault(position, time.monotonic()) + timeout_seconds
                 if losses[position] > _MAX_SNAPSHOT_LOSS_COUNT and time.monotonic() >= deadline:
                     raise
@@ -127,51 +145,33 @@ class SourceComparer:
             self._comparison = self._writer.checkpoint.comparison = Comparison(epoch=epoch)
         return self._comparison
 
-    def _compare_point(self, handle: ViewHandle, snapshot: SnapshotHandle) -> bool:
-        """Advance for `SNAPSHOT_SECONDS`. Return False if the point has lost rows."""
-        deadline = time.monotonic() + SNAPSHOT_SECONDS
+    def _compare_point(self, handle: ViewHandle, snapshot: SnapshotHandle) -> None:
+        """Advance for `SNAPSHOT_SECONDS`, and by at least one task."""
+        deadline, pool = time.monotonic() + SNAPSHOT_SECONDS, self._pool
+        file_pass = FilePass(handle, self._comparison, self._writer, pool, self._report_progress)
         with suppress(*LOSS_ERRORS):
             if not list_damage(open_cached_view(handle)):
-                for table, compare in _TABLES[self._comparison.table_index :]:
-                    tasks = self._list_tasks(handle, snapshot, table)
-                    if not self._run_tasks(table, compare, tasks, deadline):
-                        break
-                return True
-        return False
+                source_fids = self._list_source_changes(handle, snapshot)
+                file_tasks = file_pass.list_tasks(_BATCH_INODE_COUNT, source_fids)
+                tasks = (_CompareTask(task, snapshot) for task in file_tasks)
+                with closing(run_divisible_tasks(pool, compare_files, tasks)) as results:
+                    for task, result in results:
+                        file_pass.add_result(task.files, result.summary)
+                        if time.monotonic() >= deadline and task.files.end[0] < MAX_FID:
+                            return
+                file_pass.finish_pass()
+                return
+        file_pass.abort_pass("metadata is damaged, so the comparison with the source ended")
 
-    def _list_tasks(
-        self, handle: ViewHandle, snapshot: SnapshotHandle, table: Table
-    ) -> Iterator[_CompareTask]:
-        start = self._comparison.next_key[: len(table.key_columns)]
-        for page in open_cached_view(handle).scan_table(table, start):
-            for part in page.iter_slices(_BATCH_INODE_COUNT):
-                for rows in split_by_length(part) if table is CHUNKS else [part]:
-                    yield _CompareTask(handle, snapshot, rows)
-
-    def _run_tasks(
-        self,
-        table: Table,
-        compare: Callable[[_CompareTask], Problems],
-        tasks: Iterator[_CompareTask],
-        deadline: float,
-    ) -> bool:
-        """Return whether all `tasks` have run. At least one does."""
-        comparison = self._comparison
-        first_tasks = itertools.chain(itertools.islice(tasks, 1), take_until(tasks, deadline))
-        for (handle, _, rows), differences in self._pool.run_tasks(compare, first_tasks):
-            for subject, fids in differences.items():
-                suffix = "" if subject == UNREADABLE_DESCRIPTION else " differs from the source"
-                add_problems(comparison.problems, {subject + suffix: fids})
-            fid = rows["fid"][-1]
-            comparison.next_key = (fid, rows["offset"][-1] + 1) if table is CHUNKS else (fid + 1, 0)
-            comparison.row_count += rows.height
-            self._writer.save_periodically()
-            total_count = sum(run.row_count for run in open_cached_view(handle).list_runs(table))
-            self._report_progress(f"Comparing {table.name}", comparison.row_count, total_count)
-        if is_finished := next(tasks, None) is None:
-            comparison.table_index += 1
-            comparison.next_key, comparison.row_count = (0, 0), 0
-        return is_finished
+    def _list_source_changes(self, handle: ViewHandle, snapshot: SnapshotHandle) -> BitMap64:
+        """Unlike the rows of the backup, they include a change that replication has missed."""
+        scope = self._writer.checkpoint.scope
+        if not scope or scope.changed_since_point_id is None:
+            return BitMap64()
+        cursor = find_change_cursor(handle, scope.changed_since_point_id)
+        fids = snapshot.open_snapshot().list_past_changes(cursor) if cursor else None
+        self._comparison.lacks_source_changes |= fids is None
+        return fids or BitMap64()
 
 
 @functools.lru_cache(maxsize=1)
@@ -184,38 +184,42 @@ def _open_cached_snapshot(config_path: Path, name: str) -> Snapshot:
     return _open_cached_source(config_path).open_snapshot(name)
 
 
-def compare_inodes(task: _CompareTask) -> Problems:
-    return _isolate_unreadable_files(_compare_inode_rows, task)
+def compare_files(task: _CompareTask) -> _CompareResult:
+    view, snapshot = open_cached_view(task.files.view), task.snapshot.open_snapshot()
+
+    def compare_rows(
+        inodes: pl.DataFrame, chunks: pl.DataFrame, data: list[bytes | None]
+    ) -> Problems:
+        ranges = chunks.select(*RANGE_SCHEMA).with_row_index()
+        return _compare_readable_files(_FileRows(view, snapshot, inodes, ranges, data))
+
+    parts, summary = run_file_task(task.files, compare_rows)
+    return _CompareResult([task._replace(files=part) for part in parts], summary)
 
 
-def compare_chunks(task: _CompareTask) -> Problems:
-    return _isolate_unreadable_files(_compare_chunk_rows, task)
-
-
-def _isolate_unreadable_files(
-    compare: Callable[[_CompareTask], Problems], task: _CompareTask
-) -> Problems:
+def _compare_readable_files(task: _FileRows) -> Problems:
     """Bisect `task` after a read error, so that all its other files are compared."""
-    with suppress(UnreadableFileError):
-        return compare(task)
-    if len(fids := to_bitmap(task.rows["fid"])) == 1:
+    with suppress(UnreadableFileError, BatchTooLargeError):
+        differences = _compare_inode_rows(task)
+        return {f"{subject} differs from the source": fids for subject, fids in differences.items()}
+    if len(fids := to_bitmap(task.rows["fid"]) | to_bitmap(task.chunks["fid"])) == 1:
         return {UNREADABLE_DESCRIPTION: fids}
     problems: Problems = {}
     for part in (fids[: len(fids) // 2], fids[len(fids) // 2 :]):
-        rows = task.rows.filter(is_in_bitmap(part))
-        add_problems(problems, _isolate_unreadable_files(compare, task._replace(rows=rows)))
+        rows, chunks = (frame.filter(is_in_bitmap(part)) for frame in (task.rows, task.chunks))
+        add_problems(problems, _compare_readable_files(task._replace(rows=rows, chunks=chunks)))
     return problems
 
 
-def _compare_inode_rows(task: _CompareTask) -> Problems:
-    view, snapshot, inodes = open_cached_view(task.view), task.snapshot.open_snapshot(), task.rows
+def _compare_inode_rows(task: _FileRows) -> Problems:
+    view, snapshot, inodes = task.view, task.snapshot, task.rows
     fids = to_bitmap(inodes["fid"])
     for fid in fids & view.point.excluded_fids:
         try:
             snapshot.read_inodes(BitMap64([fid]))
         except UnreadableFileError:  # The backup has a placeholder.
             fids.remove(fid)
-    source_inodes = snapshot.read_inodes(fids)
+    source_inodes = snapshot.read_inodes(fids | to_bitmap(task.chunks["fid"]))
     pairs = inodes.join(source_inodes, on="fid", suffix="_source")
     differences = {"existence": fids - to_bitmap(pairs["fid"])}
     for name in _COMPARED_COLUMNS:
@@ -228,13 +232,15 @@ def _compare_inode_rows(task: _CompareTask) -> Problems:
     source_digests = _digest_listings(snapshot.list_directories(directory_fids)).items()
     differences["listing"] = BitMap64(fid for fid, _ in digests ^ source_digests)
 
-    readable_fids = to_bitmap(_select_readable_files(source_inodes)["fid"])
+    readable_files = _select_readable_files(source_inodes)
+    readable_fids = to_bitmap(readable_files["fid"])
     files = pairs.filter(is_in_bitmap(readable_fids - get_excluded_fids(pairs)))
     dataless_fids = (readable_fids & get_excluded_fids(pairs)) - view.point.excluded_fids
     if dataless_fids:  # No rule applies to an inode without a name.
         dataless_fids &= to_bitmap(read_links(view, dataless_fids)["fid"])
     differences["data"] = select_included_fids(view, dataless_fids)
-    for holes in _list_holes(view, snapshot, files.select("fid", size="size_source")):
+    differences["data"] |= _compare_chunks(task, readable_files)
+    for holes in _list_holes(task, files.select("fid", size="size_source")):
         data = np.frombuffer(snapshot.read_data(holes), np.uint8)
         starts = (holes["length"].cum_sum() - holes["length"]).to_numpy()
         differences["data"] |= to_bitmap(holes.filter(np.maximum.reduceat(data, starts) > 0)["fid"])
@@ -246,24 +252,18 @@ def _select_readable_files(source_inodes: pl.DataFrame) -> pl.DataFrame:
     return files.filter(pl.col("skip_reason").is_null()) if "skip_reason" in files else files
 
 
-def _compare_chunk_rows(task: _CompareTask) -> Problems:
-    handle, snapshot, chunks = task.view, task.snapshot.open_snapshot(), task.rows
-    # The inode comparison reports the files that are absent or shorter at the source.
-    inodes = _select_readable_files(snapshot.read_inodes(to_bitmap(chunks["fid"])))
-    chunks = chunks.join(inodes.select("fid", "size"), on="fid", maintain_order="left")
-    chunks = chunks.filter(pl.col("size") >= END)
-    expected = bytes(snapshot.read_data(chunks.select(*RANGE_SCHEMA)))
-    positions = chunks["length"].cum_sum() - chunks["length"]
-    position_by_key = dict(zip(chunks.select("fid", "offset").rows(), positions, strict=True))
-    fids = BitMap64(
-        fid
-        for fid, offset, data in read_extents(open_cached_repository(handle.url).store, chunks)
-        if data is None or not expected.startswith(data, position_by_key[fid, offset])
-    )
-    return {"data": fids}
-
-
-_TABLES = [(INODES, compare_inodes), (CHUNKS, compare_chunks)]
+def _compare_chunks(task: _FileRows, source_files: pl.DataFrame) -> BitMap64:
+    # The comparison of inodes reports the files that are absent or shorter at the source.
+    chunks = task.chunks.join(source_files.select("fid", "size"), on="fid", maintain_order="left")
+    if (chunks := chunks.filter(pl.col("size") >= END)).is_empty():
+        return BitMap64()
+    expected = bytes(task.snapshot.read_data(chunks.select(*RANGE_SCHEMA)))
+    positions = (chunks["length"].cum_sum() - chunks["length"]).to_list()
+    is_different = [
+        (data := task.data[index]) is None or not expected.startswith(data, position)
+        for index, position in zip(chunks["index"].to_list(), positions, strict=True)
+    ]
+    return to_bitmap(chunks["fid"].filter(is_different))
 
 
 def _digest_listings(pages: Iterable[pl.DataFrame]) -> dict[int, int]:
@@ -276,13 +276,19 @@ def _digest_listings(pages: Iterable[pl.DataFrame]) -> dict[int, int]:
     return digests
 
 
-def _list_holes(view: View, snapshot: Snapshot, files: pl.DataFrame) -> Iterator[pl.DataFrame]:
-    """Yield batches of the ranges that are allocated at the source but are holes in `view`."""
-    extents = snapshot.list_extents(to_bitmap(files["fid"])).join(files, on="fid")
+def _list_holes(task: _FileRows, files: pl.DataFrame) -> Iterator[pl.DataFrame]:
+    """Yield batches of the ranges that are allocated at the source but are holes in the backup."""
+    stored_ranges = task.chunks.select(*RANGE_SCHEMA)
+    whole_files = files.select("fid", offset=pl.lit(0, pl.Int64), length="size")
+    # A file whose every byte is stored, as most are, needs no request.
+    fids = to_bitmap(subtract_ranges(whole_files, stored_ranges)["fid"])
+    if not fids:
+        return
+    extents = task.snapshot.list_extents(fids).join(files, on="fid")
     extents = extents.with_columns(
         length=pl.min_horizontal("length", pl.col("size") - pl.col("offset"))
     )
     extents = split_ranges(extents.filter(pl.col("length") > 0), _EXTENT_BATCH_BYTES)
     for batch in split_by_length(extents.select(*RANGE_SCHEMA), _EXTENT_BATCH_BYTES):
-        holes = subtract_ranges(batch, view.read_chunks(batch))
+        holes = subtract_ranges(batch, task.view.read_chunks(batch))
         yield from split_by_length(split_ranges(holes, BLOCK_BYTES))

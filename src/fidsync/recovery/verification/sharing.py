@@ -9,7 +9,7 @@ from fidsync.recovery.hosts.command import SharedCommand
 from fidsync.recovery.hosts.mailbox import Mailbox, open_mailbox_directory
 from fidsync.recovery.hosts.messages import TaskFunction
 from fidsync.recovery.progress import ReportWarning
-from fidsync.recovery.verification import compare, scrub, structure
+from fidsync.recovery.verification import changes, compare, files, links, sample, scrub, structure
 from fidsync.recovery.verification.checkpoint import (
     VERIFY_PREFIX,
     CheckpointFile,
@@ -22,9 +22,11 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import StoreError
 
 _TASK_FUNCTIONS: list[TaskFunction] = [
-    *(scrub.check_object_batch, scrub.check_chunk_batch),
-    *(compare.compare_inodes, compare.compare_chunks),
-    *(structure.summarize_inodes, structure.summarize_entries),
+    *(scrub.check_object_batch, scrub.check_chunks),
+    *(compare.compare_files, files.check_files),
+    *(changes.find_changed_fids, sample.take_first_inodes),
+    *(structure.summarize_inodes, structure.summarize_entries, structure.digest_parent_index),
+    *(links.search_inodes, links.search_entries),
     *(structure.list_children, structure.check_extents),
 ]
 

@@ -2,6 +2,7 @@
 
 import stat
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
@@ -23,12 +24,15 @@ from fidsync.recovery.verification.damage import (
     describe_lost_rows,
     name_files,
 )
-from fidsync.recovery.verification.scrub import Scrubber
-from fidsync.recovery.verification.structure import (
-    ORPHAN_DESCRIPTION,
-    Problems,
-    check_structure,
+from fidsync.recovery.verification.partial import (
+    Coverage,
+    check_covered_files,
+    describe_coverage,
+    is_run_covered,
 )
+from fidsync.recovery.verification.rows import ORPHAN_DESCRIPTION, Problems
+from fidsync.recovery.verification.scrub import Scrubber
+from fidsync.recovery.verification.structure import check_structure
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest, get_manifest_key
@@ -80,6 +84,7 @@ class Verification(msgspec.Struct, kw_only=True):
     compared_point_ids: list[int] = []  # Each inode and chunk was compared with the source in one.
     resynced_point_id: int | None = None  # It follows a resync of the inodes of `problems`.
     repair_error: str | None = None  # Why the repair from the source did not finish.
+    partial: Coverage | None = None  # None after a full check.
 
     @property
     def is_intact(self) -> bool:
@@ -111,16 +116,12 @@ class Verifier:
                 point_ids = get_point_ids(stored_manifest) & BitMap64(comparison.point_ids[-1:])
                 point_id = max(point_ids, default=None)
                 self._point_id = self._repository.open_view(stored_manifest, point_id).point_id
-            manifest, runs = self._check_metadata(stored_manifest)
+            if checkpoint.scope:
+                manifest, runs, problems = self._check_covered_files(stored_manifest)
+            else:
+                manifest, runs, problems = self._check_all_files(stored_manifest, comparison)
             view = self._open_view(manifest)
             is_readable = not list_damage(view)
-            self._scrubber.check_chunks(runs, None if self._point_id is None else view, self._pool)
-            self._report_progress("Checking the tree", 0, None)
-            problems = dict(comparison.problems)
-            if is_readable:
-                problems |= check_structure(
-                    create_handle(self._repository, view), self._pool, self._scrubber.writer
-                )
             orphan_fids = problems.pop(ORPHAN_DESCRIPTION, ())
             self.problem_fids = union_bitmaps(problems.values())
             # A resync would make these pending, although the backup has their only readable copy.
@@ -139,6 +140,7 @@ class Verifier:
                 ),
                 orphan_inode_count=len(orphan_fids),
                 compared_point_ids=comparison.point_ids,
+                partial=describe_coverage(view, checkpoint),
             )
 
     def repair_metadata(self) -> None:
@@ -193,6 +195,36 @@ class Verifier:
         if records_losses:
             record_damaged_packs(repository, set(filter(is_readable_or_lost, pack_keys)))
 
+    def _check_all_files(
+        self, stored_manifest: Manifest, comparison: Comparison
+    ) -> tuple[Manifest, list[Run], Problems]:
+        manifest, runs = self._check_metadata(stored_manifest, lambda _: True)
+        view, checked_point_id = self._open_view(manifest), comparison.checked_point_id
+        if checked_point_id is None or view.point.epoch != comparison.epoch:
+            checked_point_id = -1
+        if checked_point_id != view.point_id:
+            self._scrubber.check_chunks(
+                view, self._pool, checked_point_id, has_all_versions=self._point_id is None
+            )
+        self._report_progress("Checking the tree", 0, None)
+        problems = dict(comparison.problems)
+        if not list_damage(view):
+            handle = create_handle(self._repository, view)
+            problems |= check_structure(handle, self._pool, self._scrubber.writer)
+        return manifest, runs, problems
+
+    def _check_covered_files(
+        self, stored_manifest: Manifest
+    ) -> tuple[Manifest, list[Run], Problems]:
+        checkpoint, view = self._scrubber.checkpoint, self._open_view(stored_manifest)
+        self._point_id = view.point_id
+        handle = create_handle(self._repository, view)
+        state = check_covered_files(handle, self._scrubber, self._pool, self._report_progress)
+        manifest, runs = self._check_metadata(
+            stored_manifest, lambda run: is_run_covered(checkpoint, state, run)
+        )
+        return manifest, runs, dict(state.problems)
+
     def _open_view(self, manifest: Manifest) -> View:
         point_id, progress = self._point_id, self._scrubber.checkpoint.tree_check
         if point_id is None and progress and progress.point_id in get_point_ids(manifest):
@@ -201,8 +233,10 @@ class Verifier:
             point_id = manifest.last_point.point_id
         return self._repository.open_view(manifest, point_id)
 
-    def _check_metadata(self, manifest: Manifest) -> tuple[Manifest, list[Run]]:
-        """Return `manifest` without its lost objects, and the runs that remain to be scrubbed."""
+    def _check_metadata(
+        self, manifest: Manifest, is_covered: Callable[[Run], bool]
+    ) -> tuple[Manifest, list[Run]]:
+        """Return `manifest` without its lost objects, and the runs that were checked and remain."""
         catalog, check_objects = self._repository.catalog, self._scrubber.check_objects
         roots = {page.key: page.checksum for page in (*manifest.point_pages, *manifest.run_pages)}
         if checksum := self._repository.chain.read_checksum(manifest.sequence):
@@ -214,6 +248,7 @@ class Verifier:
         if self._point_id is not None:
             view = self._open_view(manifest)
             runs = [run for table in TABLES.values() for run in view.list_runs(table)]
+        runs = list(filter(is_covered, runs))
         skipped_keys = {run.object_key for run in set(all_runs) - set(runs)} | roots.keys()
         checksums = catalog.list_objects(manifest)
         checksums = {key: checksums[key] for key in checksums if key not in skipped_keys}
