@@ -94,7 +94,8 @@ def plan_searches(
         ]
         for digests in (count_digests, index_digests)
     )
-    step = max(MAX_SEARCHED_INODE_COUNT * BUCKET_COUNT // max(view.point.entry_count, 1), 1)
+    row_count = sum(run.row_count for run in view.list_runs(INODES))
+    step = max(MAX_SEARCHED_INODE_COUNT * BUCKET_COUNT // max(row_count, 1), 1)
     start = first_bucket
     for end in [*count_buckets[step::step], BUCKET_COUNT]:
         counts, indexes = (
