@@ -44,7 +44,7 @@ def run_hosts(testbed, core_sets, arguments, environment):
     return json.loads(results[0]), {
         "s": time.monotonic() - start_time,
         "cpu_s": sum(cpu_seconds.values()),
-        "leader_cpu_s": max(cpu_seconds.get(host, 0) for host in hosts),
+        "max_process_cpu_s": max(cpu_seconds.values(), default=0),
         "peak_MiB": max(peak_bytes.values(), default=0) >> 20,
     }
 
@@ -75,7 +75,7 @@ def run_benchmark(
         base_files=files,
     )
     with (
-        print_summary(1) as summary,
+        print_summary(2) as summary,
         create_remote_testbed(directory, options, True) as (testbed, proxy),
     ):
 

@@ -236,3 +236,18 @@ def test_invalid_scope_is_refused(model, run_verify, arguments):
     model.publish()
     with pytest.raises(ConfigurationError, match=arguments.partition("=")[0]):
         run_verify(*arguments.split())
+
+
+def test_inodes_with_large_xattrs_are_divided(model, run_verify, checked_fids, monkeypatch):
+    monkeypatch.setattr("fidsync.repository.format.runs.ROW_GROUP_ROWS", 4)
+    monkeypatch.setattr("fidsync.repository.query.scanner.BATCH_MEMORY_BYTES", 1)
+    monkeypatch.setattr(files, "_MAX_INODE_MEMORY_BYTES", 5000)
+    monkeypatch.setattr(
+        files, "find_invalid_inodes", find := mock.Mock(wraps=files.find_invalid_inodes)
+    )
+    for index in range(20):
+        model.add_file(f"file-{index}", xattrs={b"user.a": bytes(1000)})
+    model.publish()
+    run_verify("--sample=1")
+    assert checked_fids == sorted(model.nodes)
+    assert max(call.args[0].height for call in find.call_args_list) == 4

@@ -80,3 +80,20 @@ def test_inconsistent_links_are_found_in_any_number_of_searches(
     }
     assert verification.orphan_inode_count == 10
     assert (search.call_count > 1) == (max_inode_count == 1)
+
+
+def test_checkpoint_in_the_repository_moves_to_new_keys(model, monkeypatch):
+    """A versioned bucket keeps each overwrite of a key."""
+    store, keys = model.repository.store, set()
+    location = checkpoint.CheckpointObject(store, "verify/state")
+    saved = checkpoint.Checkpoint(repository_id="", point_id=None)
+    for hour in range(3):
+        saved.save_time = hour * 3600
+        monkeypatch.setattr(checkpoint, "time", mock.Mock(time=lambda: saved.save_time))
+        location.write_checkpoint(saved)
+        assert location.read_checkpoint() == saved
+        [key] = set(store.list_keys("verify/")) - {location.marker_key}
+        keys.add(key)
+    assert len(keys) == 3
+    location.delete_checkpoint()
+    assert not store.list_keys("verify/")

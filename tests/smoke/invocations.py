@@ -33,6 +33,11 @@ INVOCATIONS = [
         "--delay-seconds 0 --repeats 1",
         "JOB_COUNT = 8",
     ),
+    Invocation(
+        "benchmarks/verification.py",
+        "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
+        "--duration 1",
+    ),
     Invocation("benchmarks/failover.py", "--files 200"),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation(

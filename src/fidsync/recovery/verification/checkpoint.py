@@ -16,6 +16,7 @@ from fidsync.errors import ConfigurationError
 from fidsync.files import write_file_atomically
 from fidsync.repository.store.base import PROBE_KEY, ObjectMissingError, Store, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
+from fidsync.repository.store.rotation import list_rotated_keys, read_rotated, write_rotated
 from fidsync.repository.store.s3 import S3Store
 
 CHECKPOINT_INTERVAL_SECONDS = 10.0
@@ -24,6 +25,7 @@ MARKER_SUFFIX = ".marker"  # See `CheckpointFile`.
 
 # Nobody has asked to resume from a checkpoint in the repository, so it must not hide new damage.
 _MAX_STORED_AGE_SECONDS = 3600
+_WRITE_INDEX_SECONDS = 10
 
 
 FidRange = tuple[int, int]  # The end is exclusive.
@@ -176,6 +178,11 @@ def _read_identity(store: Store, key: str) -> str:
         raise StoreError(f"cannot read {key} in repository {store.url}: {error}") from error
 
 
+def write_state(store: Store, name: str, data: bytes) -> None:
+    """The key changes with the time, so that it has few versions, also over many commands."""
+    write_rotated(store, name, int(time.time() / _WRITE_INDEX_SECONDS), data)
+
+
 class CheckpointObject(NamedTuple):
     store: Store
     key: str
@@ -189,7 +196,8 @@ class CheckpointObject(NamedTuple):
 
     def read_checkpoint(self) -> Checkpoint | None:
         with suppress(ObjectMissingError):
-            checkpoint = decode_json(self.store.get(self.key), Checkpoint, f"object {self.key}")
+            data = read_rotated(self.store, self.key)
+            checkpoint = decode_json(data, Checkpoint, f"object {self.key}")
             if time.time() - checkpoint.save_time < _MAX_STORED_AGE_SECONDS:
                 return checkpoint
         return None
@@ -198,11 +206,10 @@ class CheckpointObject(NamedTuple):
         with suppress(StoreError):  # A full repository must stay verifiable.
             if checkpoint.marker_identity is None:
                 checkpoint.marker_identity = _write_marker(self.store, self.marker_key)
-            self.store.put(self.key, encode_json(checkpoint))
+            write_state(self.store, self.key, encode_json(checkpoint))
 
     def delete_checkpoint(self) -> None:
-        self.store.delete(self.key)
-        self.store.delete(self.marker_key)
+        self.store.delete_objects([*list_rotated_keys(self.store, self.key), self.marker_key])
 
 
 CheckpointLocation = CheckpointFile | CheckpointObject

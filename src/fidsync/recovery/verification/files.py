@@ -31,6 +31,7 @@ from fidsync.repository.query.view import View
 
 # The files of a task have about this size in all, which bounds its `chunks` rows and its parts.
 _MAX_TOTAL_FILE_BYTES = 64 << 30
+_MAX_INODE_MEMORY_BYTES = 64 << 20
 
 FileKey = tuple[int, int]  # A FID, and an offset that starts a block.
 
@@ -71,8 +72,8 @@ def check_files(task: FileTask) -> FileResult:
 def run_file_task(task: FileTask, compare_rows: CompareRows | None) -> FileResult:
     view = open_cached_view(task.view)
     # The first file can start before the task.
-    inodes = _read_rows(view, task, INODES)
-    if bounds := _divide_by_inodes(task, inodes):
+    inodes, bounds = _read_or_divide_inodes(_scan_rows(view, task, INODES))
+    if bounds := bounds or _divide_by_inodes(task, inodes):
         return _create_parts(task, bounds)
     pages, bounds = _read_or_divide_chunks(task, _scan_chunks(view, task, inodes))
     if bounds:
@@ -102,10 +103,22 @@ def _get_end_fid(task: FileTask) -> int:
     return task.end[0] + (task.end[1] > 0)
 
 
-def _read_rows(view: View, task: FileTask, table: Table) -> pl.DataFrame:
+def _scan_rows(view: View, task: FileTask, table: Table) -> Iterable[pl.DataFrame]:
     if task.fids is not None:
-        return view.read_rows(table, task.fids)
-    return table.concat_rows(list(view.scan_table(table, task.start[:1], (_get_end_fid(task),))))
+        return [view.read_rows(table, task.fids)]
+    return view.scan_table(table, task.start[:1], (_get_end_fid(task),))
+
+
+def _read_or_divide_inodes(pages: Iterable[pl.DataFrame]) -> tuple[pl.DataFrame, list[FileKey]]:
+    """Return all rows or, if they have large xattrs, the start of each page but the first."""
+    kept_pages: list[pl.DataFrame] = []
+    bounds, memory_bytes = [], 0.0
+    for page in filter(len, pages):
+        bounds.append((page["fid"][0], 0))
+        memory_bytes += page.estimated_size()
+        is_too_large = len(bounds) > 1 and memory_bytes > _MAX_INODE_MEMORY_BYTES
+        kept_pages = [] if is_too_large else [*kept_pages, page]
+    return INODES.concat_rows(kept_pages), [] if kept_pages else bounds[1:]
 
 
 def _omit_continued_file(task: FileTask, rows: pl.DataFrame) -> pl.DataFrame:
@@ -181,7 +194,7 @@ def _check_inodes(view: View, task: FileTask, inodes: pl.DataFrame) -> Problems:
     problems = {INVALID_INODE_DESCRIPTION: find_invalid_inodes(inodes)}
     if not view.manifest.has_parent_index:
         return problems
-    hints = _omit_continued_file(task, _read_rows(view, task, PARENTS))
+    hints = _omit_continued_file(task, PARENTS.concat_rows(list(_scan_rows(view, task, PARENTS))))
     fids = view.lookup_entries(hints).join(hints, PARENTS.key_columns, "semi")["fid"]
     root = inodes.filter(fid=ROOT_FID)["fid"]  # It counts as named.
     problems[DATALESS_DESCRIPTION] = find_dataless_files(view, inodes)

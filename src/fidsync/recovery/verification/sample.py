@@ -16,13 +16,14 @@ import polars as pl
 from fidsync.changelog.fid import MAX_FID
 from fidsync.encoding import decode_json, encode_json
 from fidsync.recovery.points.handle import ViewHandle, open_cached_view
-from fidsync.recovery.verification.checkpoint import FidRange
+from fidsync.recovery.verification.checkpoint import FidRange, write_state
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import INODES
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
+from fidsync.repository.store.rotation import read_rotated
 
 RANGE_INODE_COUNT = 50_000  # The most in one range of a sample.
 
@@ -46,14 +47,16 @@ class SampleCycle(NamedTuple):
     def read_ranges(self) -> list[FidRange]:
         """Return none from a read-only repository, where each sample would take the same files."""
         with suppress(*LOSS_ERRORS, StoreError):
-            ranges = decode_json(data := self.store.get(self.key), list[FidRange], self.key)
-            self.store.put(self.key, data)
+            ranges = decode_json(
+                data := read_rotated(self.store, self.key), list[FidRange], self.key
+            )
+            write_state(self.store, self.key, data)
             return ranges
         return []
 
     def write_ranges(self, ranges: list[FidRange]) -> None:
         with suppress(StoreError):
-            self.store.put(self.key, encode_json(ranges))
+            write_state(self.store, self.key, encode_json(ranges))
 
 
 def choose_sample(
