@@ -15,6 +15,7 @@ from fidsync.changelog.fid import MAX_FID
 from fidsync.recovery.points.handle import ViewHandle, open_cached_repository, open_cached_view
 from fidsync.recovery.points.partitions import split_table
 from fidsync.recovery.verification.checkpoint import FidRange
+from fidsync.recovery.verification.views import open_task_view
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.runs import Bounds
@@ -53,7 +54,7 @@ def scan_changed_fids(
 
 def find_changed_fids(task: _ChangeTask) -> BitMap64:
     """Decode two columns of the row groups that have new rows. Versions need no merging."""
-    view, (start_fid, end_fid) = open_cached_view(task.view), task.fid_range
+    view, (start_fid, end_fid) = open_task_view(task.view), task.fid_range
 
     def may_match(bounds: Bounds) -> bool:
         has_new_rows = task.base_point_id < bounds.max_point_id

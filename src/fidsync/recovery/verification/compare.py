@@ -185,10 +185,10 @@ def _open_cached_snapshot(config_path: Path, name: str) -> Snapshot:
 
 
 def compare_files(task: _CompareTask) -> _CompareResult:
-    view, snapshot = open_cached_view(task.files.view), task.snapshot.open_snapshot()
+    snapshot = task.snapshot.open_snapshot()
 
     def compare_rows(
-        inodes: pl.DataFrame, chunks: pl.DataFrame, data: list[bytes | None]
+        view: View, inodes: pl.DataFrame, chunks: pl.DataFrame, data: list[bytes | None]
     ) -> Problems:
         ranges = chunks.select(*RANGE_SCHEMA).with_row_index()
         return _compare_readable_files(_FileRows(view, snapshot, inodes, ranges, data))

@@ -10,7 +10,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID, slice_fids
-from fidsync.recovery.points.handle import ViewHandle, open_cached_view
+from fidsync.recovery.points.handle import ViewHandle
 from fidsync.recovery.points.tree import get_directory_fids, is_invalid_entry
 from fidsync.recovery.verification.links import compare_link_counts, count_entries, count_inodes
 from fidsync.recovery.verification.rows import (
@@ -25,6 +25,7 @@ from fidsync.recovery.verification.rows import (
     select_point_problems,
 )
 from fidsync.recovery.verification.scrub import ChunkSummary, summarize_chunks
+from fidsync.recovery.verification.views import open_task_view
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS, INODES, PARENTS, Table
 from fidsync.repository.query.view import View
@@ -61,8 +62,8 @@ class FileResult(NamedTuple):
     summary: FileSummary | None  # None if there are `parts`.
 
 
-# Receives the `inodes` and `chunks` rows of a task, and the data of the latter.
-CompareRows = Callable[[pl.DataFrame, pl.DataFrame, list[bytes | None]], Problems]
+# Receives the view, the `inodes` and `chunks` rows of a task, and the data of the latter.
+CompareRows = Callable[[View, pl.DataFrame, pl.DataFrame, list[bytes | None]], Problems]
 
 
 def check_files(task: FileTask) -> FileResult:
@@ -70,7 +71,7 @@ def check_files(task: FileTask) -> FileResult:
 
 
 def run_file_task(task: FileTask, compare_rows: CompareRows | None) -> FileResult:
-    view = open_cached_view(task.view)
+    view = open_task_view(task.view)
     # The first file can start before the task.
     inodes, bounds = _read_or_divide_inodes(_scan_rows(view, task, INODES))
     if bounds := bounds or _divide_by_inodes(task, inodes):
@@ -82,7 +83,7 @@ def run_file_task(task: FileTask, compare_rows: CompareRows | None) -> FileResul
     chunks = CHUNKS.concat_rows(pages)
     data = read_intact_chunks(view.scanner.store, chunks)
     own_inodes = _omit_continued_file(task, inodes)
-    problems = compare_rows(own_inodes, chunks, data) if compare_rows else {}
+    problems = compare_rows(view, own_inodes, chunks, data) if compare_rows else {}
     if task.checks_tree:
         found = find_invalid_extents(view, chunks, inodes) | _check_inodes(view, task, own_inodes)
         add_problems(problems, select_point_problems(view, found))

@@ -27,6 +27,7 @@ from fidsync.recovery.verification.rows import (
     add_problems,
     read_pending_tree,
 )
+from fidsync.recovery.verification.views import open_task_view
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, Table
 from fidsync.repository.query.view import View
@@ -135,7 +136,7 @@ def search_inodes(task: _SearchTask) -> LinkCounts:
 def search_entries(task: _SearchTask) -> _EntryResult:
     entries = read_partition(task.partition, ENTRIES, *PARENTS.key_columns).drop_nulls("fid")
     links = _select_buckets(entries, task.index_buckets)
-    hints = open_cached_view(task.partition.view).read_rows(PARENTS, to_bitmap(links["fid"]))
+    hints = open_task_view(task.partition.view).read_rows(PARENTS, to_bitmap(links["fid"]))
     return _EntryResult(
         count_entries(_select_buckets(entries, task.count_buckets)["fid"]),
         to_bitmap(links.join(hints, PARENTS.key_columns, "anti")["fid"]),
@@ -165,7 +166,7 @@ def compare_link_counts(view: View, inodes: LinkCounts, entries: LinkCounts) -> 
 
 def read_partition(partition: Partition, table: Table, *columns: str) -> pl.DataFrame:
     """Return its live rows, by default with all columns."""
-    pages = open_cached_view(partition.view).scan_table(table, partition.start, partition.end)
+    pages = open_task_view(partition.view).scan_table(table, partition.start, partition.end)
     return pl.concat(
         page.select(columns or pl.all()) for page in chain([table.schema.to_frame()], pages)
     )

@@ -17,6 +17,7 @@ from fidsync.changelog.fid import MAX_FID
 from fidsync.encoding import decode_json, encode_json
 from fidsync.recovery.points.handle import ViewHandle, open_cached_view
 from fidsync.recovery.verification.checkpoint import FidRange, write_state
+from fidsync.recovery.verification.views import open_task_view
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import INODES
@@ -93,7 +94,7 @@ def choose_sample(
 def take_first_inodes(task: _RangeTask) -> tuple[int, int]:
     """Return the FID after the range's first inodes, and how many of those are unchanged."""
     (start_fid, end_fid), row_count, taken_count = task.fid_range, 0, 0
-    for page in open_cached_view(task.view).scan_table(INODES, (start_fid,), (end_fid,)):
+    for page in open_task_view(task.view).scan_table(INODES, (start_fid,), (end_fid,)):
         is_unchanged = pl.col("point_id") <= task.changed_since_point_id
         counts = page.select(is_unchanged.cum_sum()).to_series().to_numpy()
         needed_count = int(counts.searchsorted(task.inode_count - taken_count)) + 1

@@ -20,12 +20,12 @@ from fidsync.recovery.points.handle import (
     ViewHandle,
     create_handle,
     open_cached_repository,
-    open_cached_view,
 )
 from fidsync.recovery.points.partitions import split_table
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.verification.checkpoint import Checkpoint, CheckpointWriter
 from fidsync.recovery.verification.tasks import run_divisible_tasks
+from fidsync.recovery.verification.views import open_task_view
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.packs import read_intact_chunks
 from fidsync.repository.format.runs import Run
@@ -208,8 +208,8 @@ def summarize_chunks(chunks: pl.DataFrame, data: list[bytes | None]) -> ChunkSum
     return ChunkSummary(chunks.height, int(chunks["length"].sum()), damaged_fids)
 
 
-def _open_task_view(task: _ChunkTask) -> View:
-    view = open_cached_view(task.view)
+def _open_versions(task: _ChunkTask) -> View:
+    view = open_task_view(task.view)
     if task.epoch is None:
         return view
     catalog = open_cached_repository(task.view.url).catalog
@@ -217,7 +217,7 @@ def _open_task_view(task: _ChunkTask) -> View:
 
 
 def _split_chunk_task(task: _ChunkTask) -> Iterator[_ChunkTask]:
-    view, start = _open_task_view(task), task.start
+    view, start = _open_versions(task), task.start
     for part in split_table(task.view, view, CHUNKS, _TASK_ROW_COUNT, start[:2]):
         end = (int(part.end[0]), int(part.end[1]), 0) if part.end else task.end
         yield task._replace(start=start, end=end)
@@ -225,7 +225,7 @@ def _split_chunk_task(task: _ChunkTask) -> Iterator[_ChunkTask]:
 
 
 def _read_chunk_rows(task: _ChunkTask) -> pl.DataFrame:
-    view, start, end = _open_task_view(task), task.start[:2], task.end[:2]
+    view, start, end = _open_versions(task), task.start[:2], task.end[:2]
     if task.end[2]:  # The task has the first versions of that key.
         end = end[0], end[1] + 1
     if task.epoch is None:

@@ -30,6 +30,7 @@ from fidsync.recovery.verification.rows import (
     find_invalid_inodes,
     select_point_problems,
 )
+from fidsync.recovery.verification.views import open_task_view
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import (
     CHUNKS,
@@ -190,7 +191,7 @@ class _TreeChecker:
 
 
 def summarize_inodes(task: Partition) -> _InodeSummary:
-    view, inodes = open_cached_view(task.view), links.read_partition(task, INODES)
+    view, inodes = open_task_view(task.view), links.read_partition(task, INODES)
     problems = {
         INVALID_INODE_DESCRIPTION: find_invalid_inodes(inodes),
         DATALESS_DESCRIPTION: find_dataless_files(view, inodes),
@@ -215,12 +216,12 @@ def digest_parent_index(task: Partition) -> bytes:
 
 def list_children(task: ListingPartition) -> BitMap64:
     handle, start, end, _ = task.partition
-    pages = open_cached_view(handle).list_entries(task.directory_fids, start, end)
+    pages = open_task_view(handle).list_entries(task.directory_fids, start, end)
     return union_bitmaps(to_bitmap(entries["fid"].drop_nulls()) for entries in pages)
 
 
 def check_extents(task: Partition) -> Problems:
-    view, start, end = open_cached_view(task.view), task.start, task.end
+    view, start, end = open_task_view(task.view), task.start, task.end
     task = task._replace(start=start and get_block_start(start), end=end and get_block_start(end))
     chunks = links.read_partition(task, CHUNKS, "fid", "offset", "length")
     return find_invalid_extents(view, chunks, view.read_inodes(to_bitmap(chunks["fid"])))
