@@ -54,7 +54,16 @@ These are single runs on three shared cores, which also ran the source and the s
 | `verify`: wall; CPU (s) | 44; 85 | 22; 55 |
 | `--against-source --sample 0.01` | | 3.3; 3.2 |
 
-The gains of the single changes were not measured.
+`benchmarks.verification --files 1000000 --hosts 3 --host-cores 1 --storage-nodes 100`, on MinIO behind 5 ms:
+
+| Check | Wall (s) | CPU of the hosts (s) | Store requests |
+|---|---|---|---|
+| All files, before | 58 | 73 | 11,603 |
+| All files, after | 37 | 46 | 6,316 |
+| 4,508 changed files, a sample of 10,354, and 210 MB | 14 | 16 | 2,697 |
+
+A host with 8 cores has 129 µs for each file at 62,000 files/s, and these runs needed 29 to 46 µs, start-up included. The largest item in
+a profile is the loop that hashes each chunk, at about 30%. No run had separate machines or 400 storage servers, and the gains of the single changes were not measured.
 
 On MinIO, with 4 million files and 1.1 GB, workers reached 1.6 to 1.7 GB. Ten tasks
 of small files alone left 704 MB: 633 MB with Arrow on the system allocator, and 493 MB with one glibc arena and a row cache of 48 MiB too,
