@@ -87,7 +87,7 @@ def test_loss_of_a_receiver_moves_only_its_ranges():
 
 
 def test_dense_lookups_of_all_senders_are_spread_evenly():
-    fids = BitMap64(pack_fid(SEQUENCES[0], index) for index in range(1000))
+    fids = BitMap64(pack_fid(SEQUENCES[0], index) for index in range(3000))
     processes = [lookup_fids(create_pool(index), fids)[0][0] for index in range(36)]
     assert set(collections.Counter(processes).values()) == {2}
     assert len({name for name, _ in processes[: len(NAMES)]}) == len(NAMES)

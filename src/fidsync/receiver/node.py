@@ -14,6 +14,7 @@ from fidsync.errors import CorruptDataError, FidsyncError
 from fidsync.memory import retain_freed_buffers
 from fidsync.protocol import receiver as messages
 from fidsync.receiver.caching import create_cache_handlers, start_cache_cleanup
+from fidsync.receiver.combining import combine_lookups
 from fidsync.receiver.commits import count_committed_runs
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.leadership import Leadership
@@ -60,7 +61,7 @@ class Receiver:
         retain_freed_buffers()
         handlers: dict[type, Callable[[Any], object]] = {
             request_type: functools.partial(self._handle_request, handler)
-            for request_type, handler in HANDLERS.items()
+            for request_type, handler in combine_lookups(HANDLERS).items()
         }
         handlers[messages.GetReceiverStatus] = lambda _: messages.ReceiverStatus(
             self._list_errors(), self.leadership.is_leader, telemetry.get_load()

@@ -12,6 +12,7 @@ from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError
 from fidsync.protocol.receiver import ReduceTask, select_lane
 from fidsync.receiver.caching import create_cache_handlers, open_cached_store
+from fidsync.receiver.combining import combine_lookups
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.peers import Peers
 from fidsync.repository.commits.batching import BatchingChain
@@ -105,7 +106,7 @@ def serve_requests(
     server = RequestServer(config, Peers(config, node))
     handlers: dict[type, Callable[[Any], object]] = {
         request_type: functools.partial(server.execute_request, handler)
-        for request_type, handler in HANDLERS.items()
+        for request_type, handler in combine_lookups(HANDLERS).items()
         if select_lane(request_type) is not Lane.CONTROL
     }
     if server.cache:

@@ -143,7 +143,7 @@ def decode_blocks(table: Table, blocks: Sequence[bytes], fids: NDArray[np.uint64
         if name == _FLAG_COLUMN:
             columns.append(pl.Series(name, records["null_flags"] & 1 << index != 0))
         elif len(null_indexes) == len(records):
-            columns.append(pl.Series(name, dtype=dtype).clear(len(records)))
+            columns.append(pl.Series(name, [None], dtype).new_from_index(0, len(records)))
         elif name in variable_names:
             arrays = [values[name] for _, values in results if values]
             columns.append(pl.Series(name, pa.concat_arrays(arrays)).cast(dtype))

@@ -40,7 +40,7 @@ _MIN_PIPELINED_BATCH_BYTES = 4 << 20
 # contend for the GIL.
 _MAX_PIPELINED_TASK_BYTES = 48 << 20
 # So many lookups in one range justify loading it on any receiver. Its owner would be a hot spot.
-_MIN_UNOWNED_FID_COUNT = 256
+_MIN_UNOWNED_FID_COUNT = 2048
 
 
 class NotAdmittedError(FidsyncError):
