@@ -141,6 +141,7 @@ class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):
     retired_targets: list[str] = []  # Permanently deactivated, such as "OST002a".
     agent_timeout_seconds: Seconds = 10.0
     failover_timeout_seconds: SecondsOrZero = 600.0  # Until cuts may deactivate a stopped OST.
+    write_back_seconds: Seconds = 35.0  # `dirty_expire_centisecs` plus the flusher's interval.
 
     def list_shard_indexes(self) -> list[int]:
         indexes = range(self.metadata_target_count)

@@ -38,6 +38,7 @@ class Deployment:
         settings["repository"] = str(directory / "repository")
         settings["replication"]["min_interval_seconds"] = 3600
         settings["source"]["failover_timeout_seconds"] = 0
+        settings["source"]["write_back_seconds"] = 1
         nodes = []
         for role in ("sender", "receiver"):
             settings[f"{role}s"] = [{"name": role, "address": (address := next(addresses))}]

@@ -57,6 +57,14 @@ def list_record_fids(records: pl.DataFrame) -> BitMap64:
     return _collect_fids(records, "fid", "source_fid", "parent_fid", "source_parent_fid")
 
 
+def list_written_fids(records: pl.DataFrame, start_index: int | None) -> BitMap64:
+    """Return `DirtySet.written` of the records after `start_index`, or nothing if that is None."""
+    if start_index is None:
+        return BitMap64()
+    is_later = pl.col("index") > start_index
+    return _collect_fids(records.filter(is_later, _TARGET_FILTERS["written"]), "fid")
+
+
 def compute_dirty_set(records: pl.DataFrame) -> DirtySet:
     masks = records.select(**_TARGET_FILTERS)
     migrations = records.filter(

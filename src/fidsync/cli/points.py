@@ -47,6 +47,7 @@ def run_command(
                     "epoch": point.epoch,
                     "entry_count": point.entry_count,
                     "open_file_count": len(point.open_fids),
+                    "unflushed_file_count": len(point.unflushed_fids),
                     "excluded_file_count": len(point.excluded_fids),
                     "is_complete": point.is_complete,
                     "pending_file_count": point.pending_file_count,

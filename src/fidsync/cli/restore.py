@@ -122,6 +122,7 @@ def run_command(
         print_warning(f"other hosts have finished the restore to {destination}, and reported on it")
         return
     warn_of_paths("open for writing at the cut", report.open_files)
+    warn_of_paths("can lack writes that a client had cached at the cut", report.unflushed_files)
     warn_of_paths(
         "excluded or pending before its deletion, so possibly outdated", report.outdated_files
     )

@@ -36,6 +36,7 @@ class ScanResult(WeightsResult, frozen=True):
     dirty_sets: list[DirtySet] = []
     flagged_directories: BitMap64 = default_to_empty()  # Some of their records were summarized.
     recheck_fids: BitMap64 = default_to_empty()
+    recently_written_fids: BitMap64 = default_to_empty()  # Past `ScanTask.write_back_index`.
 
 
 class ScanTask(Request[ScanResult]):
@@ -48,6 +49,7 @@ class ScanTask(Request[ScanResult]):
     recheck_index: int
     boot_id: str = ""  # Of the shard at the cut, if known.
     may_return_weights: bool = False  # The coordinator can hold those of the whole window.
+    write_back_index: int | None = None  # See `WriteBack`.
 
 
 class ListResult(WeightsResult, frozen=True):

@@ -129,6 +129,8 @@ class Sender:
         if len(config.senders) > 1:
             self._start_loop("isolation", self._check_isolation, _POLL_INTERVAL_SECONDS)
         self._start_loop(_SERVER_CHECK, self._source.check_servers, _POLL_INTERVAL_SECONDS * 2)
+        if (history := self._coordinator.index_history).flush_seconds:
+            self._start_loop("index history", self._sample_indexes, history.interval_seconds)
         for index, shard in enumerate(self._source.shards):
             is_preferred = config.senders[index % len(config.senders)] == node
             limiter = BacklogLimiter(shard, config.replication, is_preferred)
@@ -212,6 +214,10 @@ class Sender:
         if is_stalled and self._lease.is_held:
             self._coordinator.release_stalled_snapshots()
             self._progress.reset_timeout()
+
+    def _sample_indexes(self) -> None:
+        if self._lease.is_held:
+            self._coordinator.index_history.sample_indexes()
 
     def _should_yield_lease(self) -> bool:
         is_slow = self._senders.is_slow(self._node.name)

@@ -37,6 +37,7 @@ class Report(msgspec.Struct, kw_only=True):
     written_entry_count: int = 0
     removed_entry_count: int = 0
     open_files: list[bytes] = []
+    unflushed_files: list[bytes] = []  # They can lack writes that a client had cached.
     unverified_files: list[bytes] = []
     outdated_files: list[bytes] = []  # Of --deleted-since: a later point lacks their data.
     excluded_files: list[bytes] = []  # By `fidsync exclude`.
@@ -79,6 +80,7 @@ class Report(msgspec.Struct, kw_only=True):
         ]
         self.unchecked_servers = sorted({*self.unchecked_servers, *other.unchecked_servers})
         self.open_files += map(join_path, other.open_files)
+        self.unflushed_files += map(join_path, other.unflushed_files)
         self.unverified_files += map(join_path, other.unverified_files)
         self.excluded_files += map(join_path, other.excluded_files)
         for name in ("pending_files", "lost_files", "rejected_attributes"):
@@ -91,6 +93,7 @@ class Report(msgspec.Struct, kw_only=True):
         self.pending_files = other.pending_files
         for name in (
             "open_files",
+            "unflushed_files",
             "unverified_files",
             "excluded_files",
             "lost_files",
@@ -117,6 +120,8 @@ def create_report(index: DestinationIndex, state: DestinationState, view: View) 
         return int(index.connection.execute(f"SELECT count(*) FROM {rows}").fetchone()[0])
 
     def list_paths(fids: BitMap64) -> list[bytes]:
+        if fids:
+            fids = index.select_fids(f"SELECT fid FROM target WHERE {index.load_fids(fids)}")
         links = (link for fid in fids for link in index.list_links("target", fid))
         return sorted(map(index.get_path, links))
 
@@ -139,6 +144,7 @@ def create_report(index: DestinationIndex, state: DestinationState, view: View) 
             "removed WHERE (parent_fid, name) NOT IN (SELECT parent_fid, name FROM pending)"
         ),
         open_files=list_paths(point.open_fids),
+        unflushed_files=list_paths(point.unflushed_fids),
         unverified_files=[problem.path for problem in list_problems(ProblemKind.UNVERIFIED)],
         excluded_files=list_paths(read_emptied_fids(view)),
         excluded_entry_count=state.excluded_entry_count,

@@ -294,6 +294,7 @@ class CopyPlanner:
         """A file needs a row only if several tasks concern it, or if the report names it."""
         point = self._tree.point
         reported_fids = to_bitmap(rows["fid"]) & (point.open_fids | point.excluded_fids)
+        reported_fids |= to_bitmap(rows["fid"]) & point.unflushed_fids
         is_simple = (pl.col("link_count") == 1) & (pl.col("size") <= TASK_BYTES)
         is_batched = IS_AVAILABLE & ~_IS_DIRECTORY & is_simple & ~is_in_bitmap(reported_fids)
         self._batched_files.append(rows.filter(is_batched).select(*ENTRY_SCHEMA, "size"))

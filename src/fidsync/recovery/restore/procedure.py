@@ -566,6 +566,7 @@ def _recreate_report(marker: _Marker, tree: PointTree, root: Entry) -> Report:
         unchecked_servers=point.unchecked_servers,
         written_entry_count=marker.entry_count,
         open_files=list_paths(point.open_fids),
+        unflushed_files=list_paths(point.unflushed_fids),
         excluded_files=list_paths(emptied_fids),
         excluded_entry_count=marker.state.excluded_entry_count,
         unmatched_patterns=marker.state.unmatched_patterns,

@@ -247,6 +247,7 @@ def _add_point(
         shard_names=plan.cut.shard_names,
         indexes=plan.cut.indexes,
         open_fids=plan.cut.open_fids,
+        unflushed_fids=plan.list_unflushed_fids(position),
         excluded_fids=plan.excluded_fids,
         exclude_patterns=position.exclude_patterns,
         unavailable_servers=plan.cut.unavailable_servers,
@@ -262,6 +263,6 @@ def _add_point(
     if previous and previous.point_id == point.point_id:
         names = ("cut_time_ns", "clock_ns", "backup_time_ns", "outage_ns", "entry_count")
         refreshed = replace(previous, **{name: getattr(point, name) for name in names})
-        return set_last_point(manifest, refreshed)
+        return set_last_point(manifest, replace(refreshed, unflushed_fids=point.unflushed_fids))
     manifest = catalog.add_point(manifest, point, plan_id)
     return hold_before_mass_deletion(manifest, catalog.scan_points(manifest))

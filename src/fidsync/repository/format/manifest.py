@@ -55,6 +55,8 @@ class Point(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     backup_time_ns: UInt63 | None = None  # The receiver's wall clock at `clock_ns`.
     plan_id: int = 0  # Of its window. No pack that was uploaded for this point has a lower ID.
     outage_ns: int = 0  # The part of `clock_ns` that passed without publication.
+    # Besides `open_fids`, the files that can lack writes that a client had cached at the cut.
+    unflushed_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
     exclude_patterns: list[str] = []
     unavailable_servers: list[str] = []
     unchecked_servers: list[str] = []  # See `ResumePosition`. With any, no path is exact.

@@ -5,6 +5,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import default_to_empty
 from fidsync.repository.format.rollback import Rollback, RollbackProgress
+from fidsync.repository.format.write_back import RecentWrites, WriteBack
 from fidsync.shards import ShardVector
 
 Entry = tuple[int, bytes, int]  # Parent FID, name and FID.
@@ -126,6 +127,7 @@ class ResumePosition(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     # They have a name that is not among their links in the source, so no pattern excludes them.
     mislinked_fids: BitMap64 = default_to_empty()
     unseen_writes: UnseenWrites = UnseenWrites()
+    recent_writes: RecentWrites = {}
     # Of the cut since which some changed inode or subtree is unread. Later records are kept.
     unread_start_indexes: dict[str, int] | None = None
 
@@ -160,9 +162,17 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     is_adopting: bool = False  # Files can share the data of a point of an earlier epoch.
     unlogged_fids: BitMap64
     unwritten_open_fids: BitMap64 = default_to_empty()  # Open, but not among `cut.open_fids`.
+    write_back: WriteBack | None = None  # None if clients cache no writes.
     excluded_fids: BitMap64
     resync_requests: dict[str, int]  # Request ID to the FID of a subtree root.
     task_slot_count: int  # Each step is divided into at least this many tasks, if large enough.
     resync_request_ids: list[str] = []  # Also those that earlier windows accepted.
     exclude_patterns: list[str] = []
     priority_patterns: list[str] = []
+
+    def list_unflushed_fids(self, position: ResumePosition) -> BitMap64:
+        """Return `Point.unflushed_fids` for the `position` that this plan has reached."""
+        if not self.write_back:
+            return BitMap64()
+        fids = self.unwritten_open_fids.union(*position.recent_writes.values())
+        return fids - self.cut.open_fids

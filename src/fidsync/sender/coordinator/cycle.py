@@ -24,6 +24,7 @@ from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
 from fidsync.control.cut import SourceController
 from fidsync.control.state import Publication, SourceState
+from fidsync.control.write_back import IndexHistory
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError, UnreachableError
 from fidsync.protocol.receiver import GetManifest, OpenPlan, Publish, ReplicationState
@@ -95,7 +96,10 @@ class Coordinator:
         count_processes: Callable[[], int],
     ) -> None:
         """`count_processes` returns among how many processes the work is divided."""
-        self.sync_requests = SyncRequests()
+        self.index_history = IndexHistory(
+            source, config.replication.consumer, config.source.write_back_seconds
+        )
+        self.sync_requests = SyncRequests(self.index_history.flush_seconds)
         self.controller = SourceController(source, config.replication)
         self.jobs = JobSupervisor(
             config,
@@ -250,6 +254,7 @@ class Coordinator:
         snapshot_name = self.controller.generate_snapshot_name()
         self.sync_requests.assign_cut(snapshot_name)
         previous_cut = state.position.cut if state.position else None
+        start_time_ns = time.monotonic_ns()
         result = self.controller.take_cut(snapshot_name, previous_cut, state.accepts_rollback)
         plan = create_plan(
             state,
@@ -260,6 +265,7 @@ class Coordinator:
             self._plan_errors.get(previous_cut.snapshot_name if previous_cut else None),
             self._count_processes(),
         )
+        plan = replace(plan, write_back=self.index_history.find_write_back(plan.cut, start_time_ns))
         if plan.walk_reason and previous_cut:
             message = "full comparison required" if plan.starts_full_walk else "records were lost"
             logger.warning(message, extra={"reason": plan.walk_reason})

@@ -15,6 +15,7 @@ _EXPIRY_SECONDS = 30.0
 @dataclasses.dataclass
 class _Entry:
     request: Sync
+    due_time: float  # No earlier cut can answer it.
     expiry_time: float = 0.0
     snapshot_name: str | None = None  # Of the newest cut that began after the request.
     min_point_id: int | None = None  # Of the first such cut after which no resync was running.
@@ -23,7 +24,9 @@ class _Entry:
 
 
 class SyncRequests:
-    def __init__(self) -> None:
+    def __init__(self, flush_seconds: float = 0.0) -> None:
+        """A cut has the writes that precede it by `flush_seconds`, despite clients' caches."""
+        self._flush_seconds = flush_seconds
         self._entries: dict[str, _Entry] = {}
         self._condition = threading.Condition()
         self._is_interrupted = False
@@ -33,10 +36,16 @@ class SyncRequests:
 
     def poll_request(self, request: Sync) -> SyncReply | None:
         with self._condition:
-            entry = self._entries.setdefault(request.request_id, _Entry(request))
-            entry.expiry_time = time.monotonic() + _EXPIRY_SECONDS
+            # A comparison with the point's own snapshot does not depend on cached writes.
+            due_time = (now := time.monotonic()) + self._flush_seconds * (not request.keep_snapshot)
+            entry = self._entries.setdefault(request.request_id, _Entry(request, due_time))
+            entry.expiry_time = now + _EXPIRY_SECONDS
             self._condition.notify_all()
-            return self._condition.wait_for(lambda: entry.reply, _POLL_SECONDS)
+            # The next poll wakes the coordinator.
+            timeout_seconds = entry.due_time - now if entry.due_time > now else _POLL_SECONDS
+            return self._condition.wait_for(
+                lambda: entry.reply, min(timeout_seconds, _POLL_SECONDS)
+            )
 
     def cancel_request(self, request: CancelSync) -> None:
         with self._condition:
@@ -49,7 +58,7 @@ class SyncRequests:
         """
 
         def is_requested() -> bool:
-            return any(not entry.snapshot_name for entry in self._list_entries())
+            return any(not entry.snapshot_name for entry in self._list_due_entries())
 
         with self._condition:
             self._condition.wait_for(
@@ -119,7 +128,10 @@ class SyncRequests:
         }
 
     def _list_unanswered(self) -> list[_Entry]:
-        return [entry for entry in self._list_entries() if not entry.reply]
+        return [entry for entry in self._list_due_entries() if not entry.reply]
+
+    def _list_due_entries(self) -> list[_Entry]:
+        return [entry for entry in self._list_entries() if entry.due_time <= time.monotonic()]
 
     def _list_entries(self) -> list[_Entry]:
         with self._condition:

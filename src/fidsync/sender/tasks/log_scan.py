@@ -5,7 +5,13 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
-from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, union_dirty_sets
+from fidsync.changelog.dirty import (
+    DirtySet,
+    compute_dirty_set,
+    list_record_fids,
+    list_written_fids,
+    union_dirty_sets,
+)
 from fidsync.changelog.indexes import IndexRange
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.control.flags import SummaryStore, find_covered_end
@@ -30,6 +36,7 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
     context.counters["record_count"] += task.segment.end - task.segment.start
     dirty_sets = [compute_dirty_set(records)]
     recheck_fids = list_record_fids(records.filter(pl.col("index") > task.recheck_index))
+    recently_written_fids = list_written_fids(records, task.write_back_index)
     flagged_directories = BitMap64()
     for flag_range, flagged in _read_flags(context, task, purged_index).items():
         # A flag does not say which of its records lie inside the window.
@@ -39,6 +46,8 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
             flagged = replace(flagged, removed=BitMap64())
         if flag_range.end > task.recheck_index:
             recheck_fids |= flagged.fids
+        if task.write_back_index is not None and flag_range.end > task.write_back_index:
+            recently_written_fids |= flagged.written
         flagged_directories |= flagged.directories
         dirty_sets.append(flagged)
     # No snapshot covers the log, and a shard that restarts from a copy reuses the indexes.
@@ -59,6 +68,7 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
         dirty_sets=[dirty],
         flagged_directories=flagged_directories,
         recheck_fids=recheck_fids,
+        recently_written_fids=recently_written_fids,
     )
 
 

@@ -55,7 +55,11 @@ def find_changes(
     unseen_fids |= plan.unwritten_open_fids  # An eviction logs no CLOSE.
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
-        scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
+        scan = ScanResult(
+            stats=scan.stats,
+            dirty_sets=[union_dirty_sets([])],
+            recently_written_fids=scan.recently_written_fids,
+        )
     if plan.lists_changed_inodes and base:
         omitted_shards = plan.rollback.metadata_servers if plan.rollback else []
         changed_fids = snapshot.list_changed_inodes(base.cut.unlogged_cursor, *omitted_shards)

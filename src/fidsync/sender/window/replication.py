@@ -47,6 +47,7 @@ from fidsync.sender.window.outages import Outage, assess_outage
 from fidsync.sender.window.pending import create_inode_rows
 from fidsync.sender.window.steps import Metadata, WindowSteps
 from fidsync.sender.window.stream import SpanStream
+from fidsync.sender.window.write_back import list_recent_writes
 from fidsync.source.interface import Snapshot, Source
 
 
@@ -151,6 +152,7 @@ def replicate_window(
         next_audited_fid=next_audited_fid,
         mislinked_fids=mislinked_fids,
         unseen_writes=changes.unseen_writes,
+        recent_writes=list_recent_writes(plan, base, changes, inodes),
         unread_start_indexes=unread_start_indexes if keeps_records else None,
     )
     reads = BaseReads(steps.base_clock_ns, steps.read_runs)

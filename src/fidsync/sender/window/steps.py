@@ -139,6 +139,11 @@ class WindowSteps:
             )
             for segment in split_range(indexes)
         ]
+        if write_back := self.plan.write_back:
+            tasks = [
+                replace(task, write_back_index=write_back.indexes.get(task.shard_name, 0))
+                for task in tasks
+            ]
         # Read the shards in turn, and the oldest records first, before the cap summarizes them.
         tasks.sort(key=lambda task: task.segment.start - task.window_range.start)
         scan = ScanResult()
