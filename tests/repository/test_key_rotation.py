@@ -7,8 +7,11 @@ from unittest import mock
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
-from fidsync.repository import pins
+from fidsync.repository import copy_fence, pins
+from fidsync.repository.format.manifest import Compaction
+from fidsync.repository.maintenance.claims import ClaimKey, read_heartbeat, renew_claim
 from fidsync.repository.maintenance.scrub_cursor import PassCursor, PassState
 from fidsync.repository.mass_changes.counters import read_state_object, write_state_object
 from fidsync.repository.store import rotation
@@ -138,3 +141,33 @@ def test_scrub_continues_at_the_position_of_an_earlier_release(
     repository.store.put("scrub/test.json", json.dumps(position).encode())
     cursor = PassCursor(repository.store, "test", PassState[position_type], start, 86400)
     assert cursor.read_state().position == position
+
+
+def test_heartbeat_of_a_claim_changes_its_key(repository, write_counts):
+    claim = Compaction(compaction_id=1, node_index=None, input_keys=frozenset())
+    repository.chain.commit(lambda manifest: replace(manifest, compactions=[claim]))
+    claim_key, heartbeats = ClaimKey(1, frozenset()), set()
+    for _ in range(2 * WRITE_COUNT):
+        assert renew_claim(repository, claim_key)
+        heartbeats.add(read_heartbeat(repository.store, claim_key))
+    assert len(heartbeats) == 2 * WRITE_COUNT
+    assert max(write_counts.values()) <= WRITES_PER_KEY
+
+
+@pytest.mark.parametrize("old_token", [b"", b"f" * 32])
+def test_copy_changes_its_keys_without_a_gap(repository, write_counts, monkeypatch, old_token):
+    store, renewals, monitor = repository.store, [], pins.PinMonitor(repository.store)
+    store.put("copy.json.token", old_token)
+    monkeypatch.setattr(
+        copy_fence,
+        "renew_periodically",
+        lambda _, renew: contextlib.nullcontext(renewals.append(renew)),
+    )
+    with copy_fence.suspend_collection(store):
+        for _ in range(WRITE_COUNT):
+            token = copy_fence.read_copy_token(store)
+            renewals[0]()
+            assert monitor.list_pinned_sequences() is None
+            assert copy_fence.read_copy_token(store) > token
+    assert max(write_counts.values()) <= WRITES_PER_KEY
+    assert monitor.list_pinned_sequences() == set()

@@ -1,6 +1,5 @@
 """The identity, renewal and cancellation of claims on runs."""
 
-import secrets
 from collections.abc import Set
 from typing import NamedTuple
 
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 from fidsync.repository.format.manifest import Compaction, Manifest, get_plan_prefix
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store, compute_checksum
-from fidsync.repository.store.redundancy import LOSS_ERRORS
+from fidsync.repository.store.counter import increment_counter, read_counter
 
 
 class ClaimKey(NamedTuple):
@@ -31,16 +30,13 @@ def cancel_claims(manifest: Manifest, claim_keys: Set[ClaimKey]) -> Manifest:
 def renew_claim(repository: Repository, claim_key: ClaimKey) -> bool:
     """Return whether the claim is open. A commit here would conflict with publications."""
     if is_open := claim_key in list_claims(repository.chain.read_newest()):
-        repository.store.put(_get_heartbeat_key(claim_key), secrets.token_bytes(8))
+        increment_counter(repository.store, _get_heartbeat_key(claim_key))
     return is_open
 
 
-def read_heartbeat(store: Store, claim_key: ClaimKey) -> bytes:
+def read_heartbeat(store: Store, claim_key: ClaimKey) -> int:
     """Return a value that changes for as long as the compaction is running."""
-    try:
-        return store.get(_get_heartbeat_key(claim_key))
-    except LOSS_ERRORS:
-        return b""
+    return read_counter(store, _get_heartbeat_key(claim_key))
 
 
 def _get_heartbeat_key(claim_key: ClaimKey) -> str:

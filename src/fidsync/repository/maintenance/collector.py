@@ -151,7 +151,7 @@ class _Pass:
         roots: _Roots,
         stats: CollectionStats,
         stop: threading.Event,
-        copy_token: bytes | None,
+        copy_token: int,
     ) -> None:
         self._copy_token = copy_token
         self._repository = repository

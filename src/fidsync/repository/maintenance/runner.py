@@ -91,7 +91,7 @@ class Maintenance:
         self._deletion_run_keys: tuple[str, ...] = ()
         self._manifest_collector = Collector(repository)
         self._data_collector = Collector(repository)
-        self._claim_ages = AgeTracker[tuple[ClaimKey, bytes]]()
+        self._claim_ages = AgeTracker[tuple[ClaimKey, int]]()
         self._collected_sequence: int | None = None
         self._next_move_time = 0.0
         self._fenced_held_bytes = 0
