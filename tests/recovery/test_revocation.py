@@ -220,3 +220,35 @@ def test_caller_in_another_pid_namespace(model, repository_arguments, mountpoint
             assert select_readable(mountpoint, ["unchanged", "group-denied"]) == ["unchanged"]
         finally:
             subprocess.run(["umount", mountpoint], check=True)
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_chmod_protects_a_deleted_file(model, repository_arguments, mountpoint, is_pruned):
+    model.add_directory("directory")
+    for path in (paths := ["restricted", "directory/file", "shared"]):
+        model.add_file(path, b"data")
+    model.publish(FIRST_TIME_NS)
+    model["restricted"].mode &= ~0o077
+    model["directory"].mode &= ~0o011
+    point_id = model.publish(2 * FIRST_TIME_NS)
+    for path in [*paths, "directory"]:
+        model.unlink(path)
+    model.publish(3 * FIRST_TIME_NS)
+    if is_pruned:
+        model.prune_points(point_id)
+        merge_windows(model)
+    with mount_point(mountpoint, *repository_arguments, "--all"):
+        assert select_readable(mountpoint, paths) == ["shared"]
+
+
+def test_last_permissions_are_discarded_with_the_last_point_of_their_file(model):
+    model.add_file("file", b"data")
+    fid, first_id = model.list_paths()[b"file"], model.publish(FIRST_TIME_NS)
+    model["file"].mode &= ~0o077
+    second_id = model.publish(2 * FIRST_TIME_NS)
+    model.unlink("file")
+    model.publish(3 * FIRST_TIME_NS)
+    model.prune_points(first_id, second_id)
+    merge_windows(model)
+    with model.repository.open_point() as view:
+        assert view.list_versions(INODES, (fid,)).is_empty()

@@ -18,12 +18,14 @@ from fidsync.repository.format.runs import Bounds, Run
 from fidsync.repository.format.tables import (
     CHUNKS,
     ENTRIES,
+    INODES,
     PENDING,
     Key,
     Table,
     get_block_end,
     get_block_start,
 )
+from fidsync.repository.maintenance.last_permissions import match_restricted_inodes
 
 _TOMBSTONE_COLUMNS = ["resets_file", "point_id", "deleted", "is_patch"]  # Besides the key.
 
@@ -63,6 +65,8 @@ class VersionFilter:
             rows = self._check_deletes(rows, has_previous=np.roll(has_next, 1))
         intervals = self.retained_ids.searchsorted(rows["point_id"].to_numpy())
         is_superseded = has_next & (intervals == np.roll(intervals, -1))
+        if self._table is INODES:
+            is_superseded &= ~self._match_last_permissions(rows, has_next, is_superseded)
         if self._table.has_resets:
             is_hidden = self._find_reset_rows(rows, intervals, first_file_reset_ids)
             # A superseded reset must still hide older rows at other offsets.
@@ -113,6 +117,19 @@ class VersionFilter:
         older_run_counts = intervals - self.retained_ids.searchsorted(point_ids)
         is_known = (intervals >= 0) & (point_ids < self._backfill_point_id)
         return np.append(is_known[:-1] & is_known[1:] & (np.diff(older_run_counts) == 0), False)
+
+    def _match_last_permissions(
+        self, rows: pl.DataFrame, has_next: Mask, is_superseded: Mask
+    ) -> Mask:
+        """Match the last row of a deleted inode, if it can restrict one of an earlier interval."""
+        mask: Mask = is_superseded & np.roll(rows["deleted"].to_numpy(), -1)
+        if mask.any():
+            mask &= match_restricted_inodes(rows)
+        if mask.any():
+            # A row that is not superseded, and has a successor, is in an earlier interval.
+            has_earlier_row = np.isin(fids := rows["fid"], fids.filter(has_next & ~is_superseded))
+            mask &= has_earlier_row | self._may_have_older_rows(rows)
+        return mask
 
     def _check_deletes(self, rows: pl.DataFrame, has_previous: Mask) -> pl.DataFrame:
         """Count the tombstones that match no entry, and clear the FID of each one checked."""
