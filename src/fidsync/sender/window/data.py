@@ -13,6 +13,7 @@ from fidsync.protocol.tasks import ChunkResult
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.tables import PENDING
 from fidsync.sender.tasks.spans import SPAN_SCHEMA, count_data_bytes
+from fidsync.sender.window.appends import trim_appends
 from fidsync.sender.window.budget import Budget
 from fidsync.sender.window.pending import (
     merge_spans,
@@ -22,6 +23,7 @@ from fidsync.sender.window.pending import (
 )
 from fidsync.sender.window.steps import Metadata, WindowSteps
 from fidsync.sender.window.stream import SpanStream
+from fidsync.source.interface import Snapshot
 
 
 class DataResult(NamedTuple):
@@ -34,6 +36,7 @@ class DataResult(NamedTuple):
 def copy_data(
     steps: WindowSteps,
     stream: SpanStream,
+    snapshot: Snapshot,
     metadata: Metadata,
     budget: Budget,
     page: PendingPage | None,
@@ -73,6 +76,8 @@ def copy_data(
     if len(rows) or len(remaining):
         # A span that was divided among tasks is one row again.
         remaining = select_spans(pl.concat([*stream.spans, deferred]), remaining)
+        ignored_fids = inodes.pending_fids | inodes.job_fids | loaded_fids | result.unreadable_fids
+        remaining = trim_appends(steps, snapshot, remaining, ignored_fids)
         _, versions = replace_rows(rows, remaining, result, steps.plan_id, steps.plan.point_id)
     remaining_fids = to_bitmap(remaining["fid"])
     changes = PendingChanges(

@@ -75,7 +75,7 @@ def replicate_window(
         page = steps.lookup(ListWindowRanges(metadata.inodes.pending_fids))
         if plan.exclude_patterns:  # A rename may have excluded files that have no entry yet.
             metadata = steps.compare_inodes(changes.hints, metadata, page.fids)
-    data = copy_data(steps, stream, metadata, budget, page)
+    data = copy_data(steps, stream, snapshot, metadata, budget, page)
 
     inodes = metadata.inodes
     rollback = advance_comparison(rollback, changes, walk, inodes)
