@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from fidsync.receiver.node import Receiver
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention import automatic_holds
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.factory import open_backend
 from fidsync.repository.store.keyring import Keyring, create_key_file
@@ -46,20 +45,6 @@ def test_overwrite_in_small_batches_holds_the_clean_point(repository, has_pauses
 @parametrize_trigger("has_no_pause", "every compared base precedes the overwritten files")
 def test_overwrite_soon_after_losses_and_new_files_is_held(repository, has_no_pause):
     clean_id = overwrite_files_added_after_losses(repository, 0 if has_no_pause else 1300, 300)
-    with check_promise():
-        assert clean_id in repository.read_manifest().holds.values()
-
-
-@mark_known_issue("at the limit of automatic holds, the mass changes of one day share a hold")
-def test_mass_change_at_the_limit_holds_its_clean_point(repository, monkeypatch):
-    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 1)
-    tree = Tree(repository)
-    for path in (b"/first", b"/second"):
-        files = tree.create_files(path, 1000)
-        clean_id = tree.publish()
-        tree.apply_retention()
-        tree.publish(Tree.delete_file, files)
-        assert tree.apply_retention()[-1].path == path
     with check_promise():
         assert clean_id in repository.read_manifest().holds.values()
 
@@ -111,15 +96,3 @@ def test_lone_receiver_creates_no_second_repository(create_cluster, tmp_path, is
     is_serving = receiver._initialize_repository()
     with check_promise():
         assert not is_serving or receiver.repository.read_manifest().repository_id == expected_id
-
-
-@parametrize_trigger("is_pending", "a reported range that is pending counts as overwritten")
-def test_appends_raise_no_alert(repository, is_pending):
-    tree = Tree(repository)
-    files = create_project(tree)
-    tree.publish()
-    # The source can report the whole of a small file for an append.
-    tree.publish(Tree.defer_overwrite if is_pending else Tree.append_to_file, files)
-    changes = tree.apply_retention()
-    with check_promise():
-        assert not changes

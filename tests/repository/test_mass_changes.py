@@ -335,6 +335,7 @@ def test_damaged_counters_are_counted_again(repository):
 
 def test_later_changes_cannot_displace_the_first_hold(repository, monkeypatch):
     monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 2)
+    monkeypatch.setattr(automatic_holds, "MAX_EXACT_HOLD_COUNT", 2)
     monkeypatch.setattr(automatic_holds, "MAX_MASS_CHANGE_COUNT", 3)
     tree, clean_ids = Tree(repository), []
     for index in range(4):
@@ -349,6 +350,7 @@ def test_later_changes_cannot_displace_the_first_hold(repository, monkeypatch):
 
 def test_change_at_the_limit_shares_no_hold_that_is_over_a_day_older(repository, monkeypatch):
     monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 1)
+    monkeypatch.setattr(automatic_holds, "MAX_EXACT_HOLD_COUNT", 1)
     tree, clean_ids = Tree(repository), []
     for index, hours in enumerate([0, 13, 13, 13]):
         tree.advance_clock(hours * 3600)
@@ -358,6 +360,20 @@ def test_change_at_the_limit_shares_no_hold_that_is_over_a_day_older(repository,
         tree.publish(Tree.delete_file, files)
         tree.apply_retention()
     assert list(repository.read_manifest().holds.values()) == clean_ids[::2]
+
+
+def test_change_at_the_limit_shares_only_a_hold_that_has_its_files(repository, monkeypatch):
+    monkeypatch.setattr(automatic_holds, "MAX_AUTOMATIC_HOLD_COUNT", 1)
+    tree, clean_ids = Tree(repository), []
+    old_files = tree.create_files(b"/old", 1000)
+    tree.create_files(b"/unchanged", 3000)
+    for path in (b"/first", b"/second", b"/old"):
+        files = old_files if path == b"/old" else tree.create_files(path, 1000)
+        clean_ids.append(tree.publish())
+        tree.apply_retention()
+        tree.publish(Tree.delete_file, files)
+        assert path in [change.path for change in tree.apply_retention()]
+    assert list(repository.read_manifest().holds.values()) == clean_ids[:2]
 
 
 def test_few_changes_list_no_directory(repository, monkeypatch):

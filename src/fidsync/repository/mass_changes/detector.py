@@ -122,14 +122,20 @@ def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
 
 
 def _hold_points(
-    repository: Repository, change: MassChange, other_point_ids: list[int], last_change_id: int
+    repository: Repository,
+    change: MassChange,
+    other_point_ids: list[int],
+    last_change_id: int,
+    version_point_id: int,
 ) -> None:
     """A change can be found again, because its hold and the cursor are not written together."""
 
     def add_holds(manifest: Manifest) -> Manifest:
         if is_acknowledged(manifest, change, last_change_id):
             return manifest
-        return hold_before_mass_change(repository.catalog, change, other_point_ids, manifest)
+        return hold_before_mass_change(
+            repository.catalog, change, other_point_ids, manifest, version_point_id
+        )
 
     logger.warning("mass change detected", extra=asdict(change))
     repository.chain.commit(add_holds)
@@ -265,7 +271,10 @@ def _examine_subtree(
         comparison = SubtreeComparison(repository, base, view, counter.scope)
         if comparison.is_mass_change:
             _hold_points(
-                repository, *comparison.describe_change(), comparison.find_last_change_id()
+                repository,
+                *comparison.describe_change(),
+                comparison.find_last_change_id(),
+                comparison.find_version_point_id(),
             )
         return comparison
 

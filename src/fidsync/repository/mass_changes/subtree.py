@@ -134,6 +134,10 @@ class SubtreeComparison:
         """Return the last point that changed one of the sampled files that are affected."""
         return int(self._list_change_ids(self._files.filter(_IS_AFFECTED), pl.max("point_id"))[-1])
 
+    def find_version_point_id(self) -> int:
+        """Return the first point that has the base's version of each sampled, affected file."""
+        return int(self._files.filter(_IS_AFFECTED)["point_id"].to_numpy().max())
+
     def _find_read_point_id(self, point_id: int, fids: BitMap64) -> int:
         """Return the last point up to `point_id` in which no inode of `fids` is pending.
 

@@ -12,6 +12,7 @@ from fidsync.repository.format.mass_change import MassChange
 
 AUTOMATIC_LABEL_PREFIX = "mass-deletion-"
 MAX_AUTOMATIC_HOLD_COUNT = 128
+MAX_EXACT_HOLD_COUNT = 1024  # Up to this, a shared hold has the affected versions of the files.
 MAX_MASS_CHANGE_COUNT = 64
 
 _SHARED_HOLD_INTERVAL_NS = 86400 * 10**9  # From that count on, changes this close share a hold.
@@ -25,11 +26,12 @@ def list_automatic_labels(manifest: Manifest) -> list[str]:
 
 
 def add_automatic_hold(
-    manifest: Manifest, points: Iterator[Point], point_id: int
+    manifest: Manifest, points: Iterator[Point], point_id: int, version_point_id: int = 0
 ) -> tuple[Manifest, str]:
     """Hold a point and, if it is partial, the complete one before it. `points` is newest first.
 
     Returns the label too. At the limit, that is of an existing hold if one is at most a day older.
+    Below `MAX_EXACT_HOLD_COUNT`, it must also be complete and not precede `version_point_id`.
     A later change never displaces the point before an earlier one.
     """
     points, earlier_points = itertools.tee(
@@ -41,23 +43,30 @@ def add_automatic_hold(
     if len(labels | added.keys()) > MAX_AUTOMATIC_HOLD_COUNT:
         labels_by_id = {manifest.holds[label]: label for label in labels}
         min_clock_ns = None
+        if len(labels | added.keys()) > MAX_EXACT_HOLD_COUNT:
+            version_point_id = 0
         for point in earlier_points:
             if min_clock_ns is None:
                 min_clock_ns = point.clock_ns - _SHARED_HOLD_INTERVAL_NS
-            if point.clock_ns < min_clock_ns:
+            if point.clock_ns < min_clock_ns or point.point_id < version_point_id:
                 break
-            if label := labels_by_id.get(point.point_id):
+            label = labels_by_id.get(point.point_id)
+            if label and (point.is_complete or not version_point_id):
                 return manifest, label
     return replace(manifest, holds=manifest.holds | added), f"{AUTOMATIC_LABEL_PREFIX}{point_id}"
 
 
 def hold_before_mass_change(
-    catalog: Catalog, change: MassChange, other_point_ids: list[int], manifest: Manifest
+    catalog: Catalog,
+    change: MassChange,
+    other_point_ids: list[int],
+    manifest: Manifest,
+    version_point_id: int = 0,
 ) -> Manifest:
     """Record `change`, or merge it into the one that it continues. Idempotent.
 
     `other_point_ids` are held too. A merged change gets its holds as well, because the earlier
-    change's point can lack its files.
+    change's point can lack its files. `version_point_id` has written the newest affected version.
     """
     changes = list_unacknowledged_changes(manifest)
     point = catalog.find_point(manifest, change.clean_point_id)
@@ -73,10 +82,12 @@ def hold_before_mass_change(
         may_hold = not is_continued or hold_count < MAX_AUTOMATIC_HOLD_COUNT // 2
     if may_hold:
         manifest, label = add_automatic_hold(
-            manifest, catalog.scan_points(manifest), point.point_id
+            manifest, catalog.scan_points(manifest), point.point_id, version_point_id
         )
         for point_id in filter(get_point_ids(manifest).__contains__, other_point_ids):
-            manifest, _ = add_automatic_hold(manifest, catalog.scan_points(manifest), point_id)
+            manifest, _ = add_automatic_hold(
+                manifest, catalog.scan_points(manifest), point_id, version_point_id
+            )
     for index, earlier in enumerate(changes):
         if _is_continued(earlier, change) or (not may_hold and [earlier] == subtree_changes[-1:]):
             changes[index] = replace(
