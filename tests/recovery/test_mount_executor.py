@@ -3,6 +3,7 @@
 import errno
 import os
 import struct
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -61,27 +62,53 @@ def test_directory_without_a_path_is_opened_by_its_fid(tmp_path, root):
     assert not os.listdir(directory)
 
 
-def test_every_target_of_lustre_is_committed(root, monkeypatch):
-    storage_indexes, committed_targets = {}, []
+@pytest.fixture
+def lustre(monkeypatch):
+    """OST0001 is unused. A file for one of `refusing_indexes` is created on OST0000."""
+    lustre = SimpleNamespace(committed_targets=[], refusing_indexes=set())
 
     def set_layout(descriptor, _request, layout):
         if (index := struct.unpack_from("=H", layout, 30)[0]) == 1:
             raise OSError(errno.EINVAL, "the index is unused")
-        storage_indexes[descriptor] = index
+        index *= index not in lustre.refusing_indexes
+        layouts[os.fstat(descriptor).st_ino] = layout + struct.pack("<QQ4xI", 1, 0, index)
+
+    def get_layout(descriptor, _name="lustre.lov"):
+        return layouts[os.fstat(descriptor).st_ino]
 
     def commit_storage_target(descriptor):
         assert os.fstat(descriptor).st_size
-        committed_targets.append(f"OST{storage_indexes[descriptor]:04x}")
+        lustre.committed_targets.append(f"OST{get_layout(descriptor)[-4]:04x}")
 
     def commit_metadata_target(descriptor):
-        committed_targets.append("MDT" + os.readlink(f"/proc/self/fd/{descriptor}").split(":")[-2])
+        name = os.readlink(f"/proc/self/fd/{descriptor}")
+        lustre.committed_targets.append("MDT" + name.split(":")[-2])
 
+    layouts = {}
     monkeypatch.setattr(durability, "count_targets", lambda _: TargetCounts(storage=3, metadata=2))
     monkeypatch.setattr(durability, "fcntl", mock.Mock(ioctl=set_layout))
+    monkeypatch.setattr(durability, "_kept_files", kept_files := {}, raising=False)
+    monkeypatch.setattr(os, "getxattr", get_layout)
     monkeypatch.setattr(os, "fdatasync", commit_storage_target)
     monkeypatch.setattr(os, "fsync", commit_metadata_target)
+    yield lustre
+    for descriptor in kept_files.values():
+        os.close(descriptor)
+
+
+def test_every_target_of_lustre_is_committed(root, lustre):
     durability.commit_targets(root)
-    assert sorted(committed_targets) == ["MDT0000", "MDT0001", "OST0000", "OST0002"]
+    assert sorted(lustre.committed_targets) == ["MDT0000", "MDT0001", "OST0000", "OST0002"]
+
+
+def test_ost_that_stops_accepting_objects_is_still_committed(root, lustre):
+    durability.commit_targets(root)
+    descriptor_count = len(os.listdir("/proc/self/fd"))
+    lustre.refusing_indexes.add(2)
+    for _ in range(2):
+        durability.commit_targets(root)
+    assert lustre.committed_targets.count("OST0002") == 3
+    assert len(os.listdir("/proc/self/fd")) <= descriptor_count
 
 
 def test_read_only_root_is_committed_through_its_staging_directory(tmp_path, root, monkeypatch):

@@ -1,7 +1,8 @@
 """Makes changes to a Lustre file system durable.
 
 `syncfs` only sends cached data, and `fsync` commits only the targets of its file. A target
-commits in order, so the `fsync` of a new file commits all earlier changes on its target.
+commits in order, so the `fsync` of a new file commits all earlier changes on its target. An OST
+that has stopped accepting new objects is committed through the file of an earlier call.
 """
 
 import errno
@@ -13,7 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 
+from fidsync.processes import raise_descriptor_limit
 from fidsync.recovery.destination.properties import call_despite_flags, count_targets
+from fidsync.source.lustre.layouts import Layout
 from fidsync.source.lustre.properties import encode_target_layout
 
 # With an MDT index and a random number. Such a file gets no entry, and is deleted when closed.
@@ -22,6 +25,8 @@ _O_LOV_DELAY_CREATE = os.O_NOCTTY | os.O_ASYNC
 _LL_IOC_LOV_SETSTRIPE = 0x4008669A
 _THREAD_COUNT = 32  # Each `fsync` waits for a commit.
 
+_kept_files: dict[tuple[int, int], int] = {}  # Descriptors, by device number and OST index.
+
 
 def commit_targets(directory: int) -> None:
     """If the open `directory` is on Lustre, commit what `syncfs` has sent to the servers.
@@ -29,6 +34,7 @@ def commit_targets(directory: int) -> None:
     Raises `PermissionError` if this user cannot create a file in `directory`.
     """
     if counts := count_targets(directory):
+        raise_descriptor_limit()  # One file of each OST stays open.
         commit = partial(_commit_each_target, directory, counts.metadata, counts.storage)
         call_despite_flags(commit, [directory], restores_flags=True)
 
@@ -47,8 +53,15 @@ def _commit_metadata_target(directory: int, index: int) -> None:
 def _commit_storage_target(directory: int, index: int) -> None:
     with _create_volatile_file(directory, 0) as descriptor, _skip_unused_index(errno.EINVAL):
         fcntl.ioctl(descriptor, _LL_IOC_LOV_SETSTRIPE, encode_target_layout(index))
-        os.write(descriptor, b"\0")
-        os.fdatasync(descriptor)
+        key = os.fstat(descriptor).st_dev, index
+        targets = Layout(os.getxattr(descriptor, "lustre.lov")).list_targets()
+        if f"OST{index:04x}" in targets:  # Lustre chooses another OST without an error.
+            if key in _kept_files:
+                os.close(_kept_files.pop(key))
+            _kept_files[key] = os.dup(descriptor)
+        committed_descriptor = _kept_files.get(key, descriptor)
+        os.pwrite(committed_descriptor, b"\0", 0)
+        os.fdatasync(committed_descriptor)
 
 
 @contextmanager
