@@ -8,7 +8,6 @@ import pytest
 from tests.faults.simulation.run import patch_for_new_threads
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.recovery.test_selection import read_files
-from tests.support.cli import run_fidsync
 
 
 @pytest.fixture(autouse=True)
@@ -16,22 +15,6 @@ def add_project(model):
     for path in ("projects", "projects/ocean"):
         model.add_directory(path)
     model.add_file("projects/ocean/a.nc", b"result")
-
-
-@parametrize_trigger("is_modified", "`mirror --status` misses the writes of another program")
-def test_mirror_that_reports_a_point_equals_it(model, run_command, output, is_modified):
-    model.publish()
-    run_command("mirror", "--once", "--workers=1", output)
-    if is_modified:
-        (output / "projects/ocean/a.nc").write_text("modified")
-    model.add_file("new", b"new")
-    model.publish()
-    run_command("mirror", "--once", "--workers=1", output)
-    result = run_fidsync("mirror", "--status", output, expected_exit_code=None)
-    assert result.returncode in (0, 3), result.stderr
-    expected = {"projects/ocean/a.nc": "result", "new": "new"}
-    with check_promise():
-        assert result.returncode == 3 or read_files(output) == expected
 
 
 @parametrize_trigger("is_clock_behind", "`--at` trusts the clock of the coordinator")

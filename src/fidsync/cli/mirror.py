@@ -38,6 +38,7 @@ from fidsync.recovery.mirror.shared import SharedMirror
 from fidsync.repository.repository import Repository
 
 _POLL_INTERVAL_SECONDS = 0.5
+_MODIFIED_MESSAGE = "Another program has modified the mirror, so it equals no point."
 
 
 class _Outcome(enum.Enum):
@@ -100,6 +101,8 @@ def run_command(
                     _update_mirror(mirror, as_json)
                 elif not is_once:
                     time.sleep(_POLL_INTERVAL_SECONDS)
+                if (found := mirror.inspect_tree()) != Differences():
+                    _warn_of_differences(found)
             except DamagedPointError as error:
                 warn_once(str(error))
                 if is_once:
@@ -148,21 +151,25 @@ def _print_differences(
     as_json: bool,
 ) -> None:
     """Exit if there are any."""
-    if read_mirror_status(index_path).point_id is None:
+    if (status := read_mirror_status(index_path)).point_id is None and not status.is_modified:
         return
     check_mirror_tree(destination, index_path)
     with show_progress() as report_progress:
         found = compare_mirror(repository, destination, index_path, worker_count, report_progress)
     if found == Differences():
         return
-    warn_of_paths("modified", found.modified_files)
-    warn_of_paths("missing", found.missing_files)
-    warn_of_paths("not in the backup", found.unexpected_files)
+    _warn_of_differences(found)
     if as_json:
         print_json(found)
     else:
-        print_line("Another program has modified the mirror, so it equals no point.")
+        print_line(_MODIFIED_MESSAGE)
     raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _warn_of_differences(found: Differences) -> None:
+    warn_of_paths("modified", found.modified_files)
+    warn_of_paths("missing", found.missing_files)
+    warn_of_paths("not in the backup", found.unexpected_files)
 
 
 def _print_status(destination: Path, index_path: Path, as_json: bool) -> None:
@@ -172,6 +179,8 @@ def _print_status(destination: Path, index_path: Path, as_json: bool) -> None:
         print_json(status)
     elif status.point_id is not None:
         print_line(f"The mirror equals point {status.point_id}.")
+    elif status.is_modified:
+        print_line(_MODIFIED_MESSAGE)
     elif status.lost_file_count and status.target_point_id is None:
         print_line(
             f"The mirror lacks {status.lost_file_count:,} entries of point {status.base_point_id}."

@@ -193,6 +193,8 @@ class DestinationState(msgspec.Struct, kw_only=True):
     was_released: bool = False  # Since `base`, so the next update looks for the jobs' renames.
     release: Release | None = None  # The last since `base`. Older indexes lack it.
     copied_failback_count: int | None = None  # Of the repository after a failback copied the tree.
+    inspected_fid: int = 0  # The last directory that the `Inspector` of a mirror has passed.
+    is_modified: bool = False  # It has found a change of another program in the next ones.
     # What identifies a repeated `restore` command, whose --at may now mean another point.
     time_text: str | None = None
     has_point_option: bool = False  # The command had --point. Older indexes lack this,

@@ -5,6 +5,7 @@ signature, so any other entry is compared with the backup.
 """
 
 import errno
+import math
 import os
 import stat
 from contextlib import closing, suppress
@@ -49,13 +50,14 @@ class Differences(msgspec.Struct):
     unexpected_files: list[bytes] = []
 
 
-class _Task(NamedTuple):
+class ComparisonTask(NamedTuple):
     view: ViewHandle
     destination_path: Path
     index_path: Path
     root_fid: int
     directory_fids: BitMap64
     compares_owners: bool  # Only root can restore them.
+    max_compared_bytes: float = math.inf  # The data of a larger file is not read.
 
 
 def compare_mirror(
@@ -84,7 +86,7 @@ def compare_mirror(
         paths = destination_path, index_path.absolute()
         compares_owners = index_path.stat().st_uid == 0
         tasks = (
-            _Task(
+            ComparisonTask(
                 view,
                 *paths,
                 state.base.root_fid,
@@ -93,7 +95,7 @@ def compare_mirror(
             )
             for i in range(0, len(fids), _DIRECTORIES_PER_TASK)
         )
-        for task, part in pool.run_tasks(_compare_directories, tasks):
+        for task, part in pool.run_tasks(compare_directories, tasks):
             result.modified_files += part.modified_files
             result.missing_files += part.missing_files
             result.unexpected_files += part.unexpected_files
@@ -103,7 +105,7 @@ def compare_mirror(
     return Differences(*map(sorted, msgspec.structs.astuple(result)))
 
 
-def _compare_directories(task: _Task) -> Differences:
+def compare_directories(task: ComparisonTask) -> Differences:
     result, suspects = Differences(), list[tuple[int, Link]]()
     with (
         open_index(task.index_path) as index,
@@ -149,7 +151,7 @@ def _compare_listing(
     return suspects
 
 
-def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
+def _is_equal(task: ComparisonTask, path: bytes, inode: Inode) -> bool:
     status = os.lstat(path)
     mode = stat.S_IFMT(inode.mode) if inode.is_excluded else inode.mode
     xattrs = {name: value for name, value in inode.decode_xattrs().items() if _is_compared(name)}
@@ -175,7 +177,8 @@ def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
         return True
     if inode.is_excluded:
         return status.st_size == 0
-    return status.st_size == inode.size and _has_equal_data(task.view, path, inode)
+    is_skipped = inode.size > task.max_compared_bytes
+    return status.st_size == inode.size and (is_skipped or _has_equal_data(task.view, path, inode))
 
 
 def _is_compared(xattr_name: bytes) -> bool:

@@ -54,12 +54,14 @@ from fidsync.recovery.destination.update import (
     open_root,
     resolve_local_path,
 )
+from fidsync.recovery.mirror.comparison import Differences
 from fidsync.recovery.mirror.index import (
     archive_index,
     check_indexed_tree,
     lock_index,
     read_mirror_state,
 )
+from fidsync.recovery.mirror.inspection import Inspector
 from fidsync.recovery.mirror.release import (
     accept_unmodified_tree,
     end_outdated_release,
@@ -113,6 +115,7 @@ class MirrorStatus(msgspec.Struct, frozen=True):
     target_point_id: int | None
     lost_file_count: int  # Entries of the base point that the tree lacks.
     rejected_inode_count: int  # Inodes that lack an attribute.
+    is_modified: bool  # By another program.
 
 
 class Mirror:
@@ -131,6 +134,7 @@ class Mirror:
         self._state = state
         self._pool = pool
         self._warn = warn
+        self._inspector = Inspector(repository, destination.path, index)
         self._retries_lost_files = state.omitted_count + state.rejected_count > 0
         self._retries_rejections = True  # Only in the first update, because they rarely end.
         self._next_read_time = 0.0  # After a failed read of a plan's data. On the monotonic clock.
@@ -153,6 +157,13 @@ class Mirror:
         if state.target or state.is_base_incomplete or self._retries_lost_files:
             return False
         return bool(state.base and state.base.point_id == self._select_point_id(manifest))
+
+    def inspect_tree(self) -> Differences:
+        """Search a part of the tree for the changes of other programs, between two updates."""
+        state = self._state
+        if state.was_released or not state.base or not _has_applied_base(state):
+            return Differences()
+        return self._inspector.run_step(state)
 
     def update_tree(self, report_progress: ReportProgress = ignore_progress) -> Report:
         """Finish an interrupted update, if there is one, and update to the newest point."""
@@ -549,8 +560,14 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
     counts = state.omitted_count, state.rejected_count
+    is_modified = state.is_modified and not state.was_released  # Jobs may write to a released one.
+    is_equal = _has_applied_base(state) and not is_modified
+    return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts, is_modified)
+
+
+def _has_applied_base(state: DestinationState) -> bool:
     # It can have that of jobs, also if a second promotion has released it again.
     is_copied = not state.is_released or state.copied_failback_count is not None
     awaits_output = state.was_released and is_copied
-    is_equal = not (state.target or state.is_base_incomplete or awaits_output or any(counts))
-    return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts)
+    has_omissions = state.omitted_count or state.rejected_count
+    return not (state.target or state.is_base_incomplete or awaits_output or has_omissions)
