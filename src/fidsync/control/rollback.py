@@ -7,6 +7,7 @@ soon passes the published one again, so each shard also keeps a count of cuts.
 from collections.abc import Sequence, Set
 from typing import NamedTuple
 
+from fidsync.errors import FidsyncError
 from fidsync.repository.format.position import Cut, ResumePosition
 from fidsync.repository.format.rollback import Rollback
 from fidsync.source.interface import Shard, Source
@@ -34,6 +35,19 @@ def record_cut(
         value = ~previous.time_ns
     counter.swap_value(cut_count, value)  # It fails only if the count has advanced.
     return CutMark(cut_count + 1, is_rolled_back=value < 0)
+
+
+def check_failback_copy(source: Source, failback_cursor: bytes | None, cut: Cut) -> None:
+    """Refuse `cut` if a server has lost what a failback copied after the last published cut."""
+    if not failback_cursor:
+        return
+    changes = source.list_unlogged_changes(failback_cursor, cut.snapshot_name)
+    if names := ", ".join(changes.rolled_back_servers):
+        raise FidsyncError(
+            f"{names} was rolled back to before the end of the failback; run `fidsync promote`, "
+            "copy the backup site's tree to the source with rsync, and run "
+            "`fidsync failback --no-copy`"
+        )
 
 
 def record_rollback(source: Source, consumer: str, previous: Cut, server_names: Set[str]) -> None:

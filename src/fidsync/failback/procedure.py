@@ -248,16 +248,31 @@ class Failback:
     def resume_replication(self, point_id: int | None, *, accepts_rollback: bool) -> Manifest:
         if self._baseline_name:
             self._connection.call(DestroyFailbackSnapshots(self._baseline_name))
+        cursor = None if accepts_rollback else self._record_copy()
         with suppress(ConfigurationError):  # `--no-copy` needs no right to modify the source.
             key = f"{self._resumption_prefix}{self._promotion_id}"
             self._connection.call(SetMarker(key, is_present=True))
         self._check_promotion()
         self._check_attempt()
         manifest = self._repository.begin_epoch(
-            self._identity, self._consumer, point_id, accepts_rollback=accepts_rollback
+            self._identity,
+            self._consumer,
+            point_id,
+            accepts_rollback=accepts_rollback,
+            failback_cursor=cursor,
         )
         self.record_completion()
         return manifest
+
+    def _record_copy(self) -> bytes:
+        """Return a cursor that a server lacks if it returns to a state without the whole copy."""
+        self._check_promotion()  # The snapshot replaces those of other commands.
+        self._check_attempt()
+        name = self._connection.call(CreateFailbackSnapshot())
+        try:
+            return self._connection.call(ListSourceChanges(None, name)).cursor
+        finally:
+            self._connection.call(DestroyFailbackSnapshots(name))
 
     def record_completion(self) -> None:
         """Update the source's markers once replication has resumed. Idempotent."""

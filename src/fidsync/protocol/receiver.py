@@ -43,6 +43,7 @@ class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
     promoted: bool
     is_adopting: bool = False
     accepts_rollback: bool = False
+    failback_cursor: bytes | None = None
     failback_count: int = 0
     position: ResumePosition | None
     plan: Plan | None
@@ -368,6 +369,7 @@ def summarize_manifest(manifest: Manifest) -> ReplicationState:
         promoted=manifest.promoted,
         is_adopting=manifest.adopted_point_id is not None,
         accepts_rollback=manifest.accepts_rollback,
+        failback_cursor=manifest.failback_cursor or None,
         failback_count=manifest.failback_count,
         position=position,
         plan=manifest.plan,

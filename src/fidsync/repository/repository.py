@@ -194,6 +194,7 @@ class Repository:
         point_id: int | None = None,
         *,
         accepts_rollback: bool = False,
+        failback_cursor: bytes | None = None,
     ) -> Manifest:
         """Let a source publish after a promotion. Idempotent.
 
@@ -209,6 +210,7 @@ class Repository:
                 consumer,
                 point_id,
                 accepts_rollback=accepts_rollback,
+                failback_cursor=failback_cursor,
             )
         )
 

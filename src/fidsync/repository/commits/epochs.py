@@ -20,12 +20,15 @@ def accept_source(
     point_id: int | None,
     *,
     accepts_rollback: bool,
+    failback_cursor: bytes | None = None,
 ) -> Manifest:
     if not manifest.promoted:
         check_source(manifest, source_identity, consumer)
         return manifest
     manifest = replace(
-        drop_preloaded_runs(catalog, manifest, source_identity), preload_identity=None
+        drop_preloaded_runs(catalog, manifest, source_identity),
+        preload_identity=None,
+        failback_cursor=failback_cursor or UNSET,
     )
     if (manifest.source_identity, manifest.consumer) == (source_identity, consumer):
         return replace(

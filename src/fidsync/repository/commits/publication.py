@@ -9,6 +9,7 @@ import time
 from collections.abc import Sequence
 from typing import Protocol
 
+from msgspec import UNSET
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
@@ -143,6 +144,7 @@ def publish_window(
         plan=None,
         plan_id=manifest.sequence + 1 if reserves_id and not manifest.backfill else None,
         accepts_rollback=False,
+        failback_cursor=UNSET,
         last_point_id=position.point_id,
         abandoned_point_ids=manifest.abandoned_point_ids
         | BitMap64(range(manifest.last_point_id + 1, position.point_id)),

@@ -140,6 +140,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     preload_identity: str | None = None  # The source that a failback is preloading data for.
     resumption_count: int = 0  # Of failbacks to the former primary, which keep the epoch.
     accepts_rollback: bool = False  # From such a failback without a copy to the next publication.
+    # From a failback with a copy to the next publication: the source's cursor after that copy.
+    failback_cursor: bytes | msgspec.UnsetType = msgspec.UNSET
     rollbacks: list[Rollback] = []
     position: ResumePosition | None = None
     entry_count: int = 0  # At `position`.

@@ -23,6 +23,7 @@ from fidsync import telemetry, tracing
 from fidsync.changelog.merge import MissingRecordsError
 from fidsync.config import Config
 from fidsync.control.cut import SourceController
+from fidsync.control.rollback import check_failback_copy
 from fidsync.control.state import Publication, SourceState
 from fidsync.control.write_back import IndexHistory
 from fidsync.encoding import encode_msgpack
@@ -256,6 +257,7 @@ class Coordinator:
         previous_cut = state.position.cut if state.position else None
         start_time_ns = time.monotonic_ns()
         result = self.controller.take_cut(snapshot_name, previous_cut, state.accepts_rollback)
+        check_failback_copy(self._source, state.failback_cursor, result.cut)
         plan = create_plan(
             state,
             result,
