@@ -11,6 +11,7 @@ from rich import filesize
 
 from fidsync.cli.options import JsonOption
 from fidsync.cli.output import ExitCode, print_json, print_line, print_warning
+from fidsync.cli.published_state import check_published_state
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     RepositoryOption,
@@ -178,6 +179,8 @@ def run_command(
         )
     if not verification.is_intact:
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
+    if config_path and not (url or is_repair):  # `--repository` can name an older copy.
+        check_published_state(load_config(config_path), repository)
     if not as_json:
         result = "equals the source" if is_against_source else "is a valid tree"
         if earlier_ids := set(verification.compared_point_ids) - {verification.point_id}:
