@@ -1,5 +1,6 @@
 """On a loopback address, the dashboard shows file names only to the allowed users."""
 
+import base64
 import contextlib
 import os
 import pwd
@@ -10,6 +11,7 @@ from unittest import mock
 
 import pytest
 
+from fidsync.errors import ConfigurationError
 from fidsync.monitoring.dashboard import DashboardServer
 from fidsync.monitoring.socket_owner import find_peer_uid
 from tests.support.cli import run_fidsync, start_fidsync
@@ -26,10 +28,10 @@ def create_socket(host, uid):
         os.seteuid(own_uid)
 
 
-def fetch_status_code(host, port, uid):
+def fetch_status_code(host, port, uid, header=b""):
     with create_socket(host, uid) as client:
         client.connect((host, port))
-        client.sendall(b"GET /status.json HTTP/1.0\r\nHost: localhost\r\n\r\n")
+        client.sendall(b"GET /status.json HTTP/1.0\r\nHost: localhost\r\n%s\r\n" % header)
         with client.makefile("rb") as reply:
             return int(reply.read().split()[1])
 
@@ -55,6 +57,19 @@ def test_dashboard_refuses_other_users(server_host, host, is_own_user):
     with serve_one_request(server_host) as port:
         status_code = fetch_status_code(host, port, os.geteuid() if is_own_user else 4321)
     assert status_code == (200 if is_own_user else 403)
+
+
+def test_other_address_needs_a_password(monkeypatch):
+    with pytest.raises(ConfigurationError, match="FIDSYNC_DASHBOARD_PASSWORD"):
+        DashboardServer("0.0.0.0:0", mock.Mock()).server_close()
+    monkeypatch.setenv("FIDSYNC_DASHBOARD_PASSWORD", "s\xe9cret")
+    credentials = (base64.b64encode(f"fidsync:{text}".encode()) for text in ("s\xe9cret", "other"))
+    codes = []
+    for value in (*credentials, b"\xff", None):
+        with serve_one_request("0.0.0.0") as port:
+            header = b"Authorization: Basic %s\r\n" % value if value else b""
+            codes.append(fetch_status_code("127.0.0.1", port, os.geteuid(), header))
+    assert codes == [200, 401, 401, 401]
 
 
 def test_closed_socket_has_no_owner():

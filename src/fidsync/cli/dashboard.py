@@ -11,7 +11,7 @@ import typer
 from fidsync.cli.options import ConfigOption
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
-from fidsync.monitoring.dashboard import DashboardServer, History
+from fidsync.monitoring.dashboard import PASSWORD_VARIABLE, DashboardServer, History
 from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS, StatusReader
 
 
@@ -21,7 +21,7 @@ def run_command(
         str,
         typer.Option(
             metavar="HOST:PORT",
-            help="The page shows file names. Beyond loopback, anyone can read it.",
+            help=f"Any other address than loopback needs {PASSWORD_VARIABLE}.",
         ),
     ] = "127.0.0.1:8377",
     user_names: Annotated[

@@ -1,5 +1,7 @@
 """Serves the read-only dashboard: three static files, and the status with its recent history."""
 
+import base64
+import hmac
 import ipaddress
 import json
 import os
@@ -20,6 +22,8 @@ from fidsync.errors import ConfigurationError
 from fidsync.monitoring.reader import StatusReader
 from fidsync.monitoring.socket_owner import find_peer_uid
 from fidsync.text import escape_text
+
+PASSWORD_VARIABLE = "FIDSYNC_DASHBOARD_PASSWORD"
 
 _MAX_SAMPLE_COUNT = 1800
 _STATIC_FILES = {
@@ -86,7 +90,10 @@ def _compute_rate(
 
 
 class DashboardServer(ThreadingHTTPServer):
-    """On a loopback address, it answers only root, its own user and `allowed_uids`."""
+    """On a loopback address, it answers only root, its own user and `allowed_uids`.
+
+    On any other, it requires the password in `PASSWORD_VARIABLE`.
+    """
 
     def __init__(self, address: str, history: History, allowed_uids: Iterable[int] = ()) -> None:
         host, port = parse_address(address)
@@ -101,6 +108,14 @@ class DashboardServer(ThreadingHTTPServer):
         is_loopback = ipaddress.ip_address(bound_host).is_loopback
         self.allowed_hosts = {host, bound_host, "localhost"} if is_loopback else None
         self.allowed_uids = {0, os.geteuid(), *allowed_uids} if is_loopback else None
+        password = os.environb.get(PASSWORD_VARIABLE.encode())
+        self.authorization = password and b"Basic " + base64.b64encode(b"fidsync:" + password)
+        if not (is_loopback or password):
+            self.server_close()
+            raise ConfigurationError(
+                f"the dashboard shows file names, and {address} is not a loopback address; "
+                f"set {PASSWORD_VARIABLE} to a password for the user `fidsync`"
+            )
 
 
 class _RequestHandler(BaseHTTPRequestHandler):
@@ -116,6 +131,10 @@ class _RequestHandler(BaseHTTPRequestHandler):
             self.send_error(
                 HTTPStatus.FORBIDDEN, "Start the dashboard with --allow-user for this user"
             )
+        elif not self._is_authorized():
+            self.send_response(HTTPStatus.UNAUTHORIZED)
+            self.send_header("WWW-Authenticate", 'Basic realm="fidsync", charset="UTF-8"')
+            self.end_headers()
         elif path == "/status.json":
             self._send_content(self.server.history.encode_document(), "application/json")
         elif path in _STATIC_FILES:
@@ -126,6 +145,10 @@ class _RequestHandler(BaseHTTPRequestHandler):
 
     def log_message(self, format: str, *args: object) -> None:
         """Log nothing: each open page polls the status."""
+
+    def _is_authorized(self) -> bool:
+        expected, actual = self.server.authorization, self.headers.get("Authorization", "")
+        return not expected or hmac.compare_digest(actual.encode(), expected)
 
     def _send_content(self, content: bytes, content_type: str) -> None:
         self.send_response(HTTPStatus.OK)
