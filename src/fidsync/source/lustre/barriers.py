@@ -12,6 +12,7 @@ from fidsync.source.lustre import messages
 from fidsync.source.lustre.messages import MGS
 from fidsync.source.lustre.mounts import SnapshotMounter
 from fidsync.source.lustre.routing import Router
+from fidsync.source_errors import BarrierConflictError
 
 
 class LustreBarrier(Barrier, frozen=True):
@@ -67,6 +68,8 @@ class BarrierController:
             start_time = time.monotonic()
             generation = router.call_target(MGS, messages.Freeze(timeout_seconds))
             indexes = self._read_indexes()
+        except BarrierConflictError:  # The other barrier needs the flushing, and ends it.
+            raise
         except FidsyncError:
             with suppress(FidsyncError):
                 if generation is not None:

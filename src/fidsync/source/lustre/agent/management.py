@@ -19,7 +19,7 @@ from fidsync.source.lustre.agent.node import (
     run_tool,
 )
 from fidsync.source.lustre.messages import MGS
-from fidsync.source_errors import BarrierError
+from fidsync.source_errors import BarrierConflictError, BarrierError
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +47,8 @@ class ManagementService:
         # Lustre counts whole seconds, so a timeout of 1 could expire at once.
         timeout_seconds = max(2, math.ceil(request.timeout_seconds))
         with self._barrier_lock:
+            if self._generation is not None and time.monotonic() < self._deadline:
+                raise BarrierConflictError("the barrier of another fidsync process is active")
             deadline = time.monotonic() + timeout_seconds
             try:
                 run_tool("lctl", "barrier_freeze", self._node.file_system, str(timeout_seconds))
