@@ -8,7 +8,12 @@ import pytest
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.sim.client import SimulatorClient
 from tests.regressions.test_source_rollback import write_files
-from tests.support.backup import assert_backup_equals_source, read_manifest, sync_cluster
+from tests.support.backup import (
+    MANUAL_CUTS,
+    assert_backup_equals_source,
+    read_manifest,
+    sync_cluster,
+)
 from tests.support.cli import run_fidsync
 from tests.support.waiting import wait_until
 
@@ -51,6 +56,30 @@ def test_newer_disk_ends_a_rollback_but_retirement_does_not(
     assert result.returncode and "oss1 was rolled back" in result.stderr
     cluster.run("failback", "--no-copy")
     assert_backup_equals_source(cluster)
+
+
+def test_point_before_an_unchecked_retirement_is_held(create_cluster, tmp_path):
+    cluster = create_cluster({"replication": MANUAL_CUTS}, shards=1, storage_nodes=2)
+    data_directory, data = cluster.get_node("oss1").data_directory, os.urandom(4 << 20)
+    cluster.kill_node("oss1")
+    shutil.copytree(data_directory, tmp_path / "empty")
+    cluster.start_nodes()
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/striped", data)
+    for _ in range(3):  # The second window reads the files of the first again.
+        point_id = sync_cluster(cluster)
+    for name in ("sender0", "oss1"):
+        cluster.kill_node(name)
+    shutil.rmtree(data_directory)
+    shutil.move(tmp_path / "empty", data_directory)
+    cluster.start_nodes("oss1")
+    cluster.configure(ClusterOptions(retired_names=("oss1",)))
+    cluster.start()
+    for _ in range(2):
+        sync_cluster(cluster)
+    assert read_manifest(cluster).holds == {f"before-retirement-{point_id}": point_id}
+    cluster.run("restore", "--point", point_id, tmp_path / "output")
+    assert (tmp_path / "output/striped").read_bytes() == data
 
 
 @pytest.fixture

@@ -209,6 +209,7 @@ class SourceController:
             boot_ids=[log.boot_id for log in logs],
             unavailable_servers=unavailable_servers,
             accepted_servers=sorted(absent_names.intersection(unavailable_servers)),
+            retired_servers=sorted(self._source.list_retired_servers()),
             open_fids=open_fids,
             unlogged_cursor=unlogged.cursor,
         )

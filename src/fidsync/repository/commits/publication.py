@@ -22,7 +22,7 @@ from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.rollback import Rollback
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES
-from fidsync.repository.retention.holds import hold_before_mass_deletion
+from fidsync.repository.retention.holds import hold_before_mass_deletion, hold_before_retirement
 
 RESERVATION_SECONDS = 60.0  # After this, the leader releases the base of an unused reservation.
 # In the keys of a compaction's runs. A plan can have the same ID, and must not publish them.
@@ -131,6 +131,7 @@ def publish_window(
     )
     if base and was_unread and not plan.rollback:
         start_indexes = base.unread_start_indexes or start_indexes  # Their records are older.
+    manifest = hold_before_retirement(manifest, plan.cut)
     if plan.rollback:
         manifest = _record_rollback(manifest, plan.rollback)
     if any(

@@ -27,6 +27,7 @@ class Cut(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     unavailable_servers: list[str] = []  # The storage servers that the snapshot omits.
     accepted_servers: list[str] = []  # Those among them whose rollback a failback has accepted.
     retired_shard_count: int = 0  # Reveals a shard that existed only between two cuts.
+    retired_servers: list[str] | None = None  # None in a cut of an earlier release.
 
     def align_shards(self, shard_names: list[str]) -> "Cut":
         """Return this cut with the vectors of other shards. One that it lacks has an empty log."""

@@ -1,4 +1,4 @@
-"""Hold labels, and the automatic hold before a large loss of entries in the whole tree."""
+"""Hold labels, and the holds before a retirement and before a large loss of entries."""
 
 import itertools
 import re
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fidsync.errors import ConfigurationError
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest, MassDeletion, Point
+from fidsync.repository.format.position import Cut
 from fidsync.repository.retention.automatic_holds import add_automatic_hold
 
 MAX_LABEL_LENGTH = 100
@@ -34,6 +35,20 @@ def list_held_ids(manifest: Manifest) -> set[int]:
         if match := re.search(r":through-([0-9]{1,18})$", label):
             held_ids.update(point_ids[point_ids.rank(first_id) : point_ids.rank(int(match[1]))])
     return held_ids
+
+
+def hold_before_retirement(manifest: Manifest, cut: Cut) -> Manifest:
+    """Hold the newest complete point, if a server has been retired between it and `cut`.
+
+    No cut can check such a server, so the point can have the only copy of data that it had lost.
+    """
+    point, base = manifest.newest_point, manifest.position
+    if not (point and base) or base.cut.retired_servers is None:
+        return manifest
+    if set(cut.retired_servers or ()) <= set(base.cut.retired_servers):
+        return manifest
+    label = f"before-retirement-{point.point_id}"
+    return replace(manifest, holds={label: point.point_id} | manifest.holds)
 
 
 def is_mass_deletion(old_entry_count: int, new_entry_count: int) -> bool:
