@@ -20,8 +20,8 @@ inode counts.
 
 ## Cost and limit
 
-Each request reads the host's table of sockets. A tunnel or proxy of another user needs `--allow-user`. On any other address, the dashboard
-answers everyone, as before.
+Each request reads the host's table of sockets. A tunnel or proxy of another user needs `--allow-user`. Any other address needs
+`FIDSYNC_DASHBOARD_PASSWORD`, which requests send by HTTP Basic authentication. Unlike a generated token, it survives a restart, and a proxy can add it.
 
 ## Tests
 

@@ -20,7 +20,10 @@ One file striped over all OSTs would obey `max_stripecount` and an inherited poo
 **Cost.** Each checkpoint of a restore or a mirror, and each batch of a failback, creates one file per target and waits
 for one commit. That was not measured on real hardware.
 
-**What remains.** An OST that has stopped accepting new objects since it was written is not committed.
+**An OST that stops accepting objects.** Lustre then puts the new file on another OST, without an error. Each commit now reads the file's layout, keeps the last file of
+each OST open, and writes to that one if it gets no new one. Failing instead would forbid every restore while one OST is drained. Always reusing the file would fail after an
+eviction of an idle client. It costs a descriptor per OST, and does not cover an OST that has refused since the first commit of the process.
+`test_ost_that_stops_accepting_objects_is_still_committed` checks it on a mock; it has not run on Lustre.
 
 **Test.** `test_every_target_of_lustre_is_committed`, on a mock. In the guest, with `zfs_txg_timeout=600`, a script wrote one
 file on each MDT and OST, called `syncfs` and `commit_targets`, wrote two more, and called only `syncfs`. After a power failure

@@ -13,3 +13,7 @@ so the manual requires the module on the agents' clients.
 **Cost.** Two more system calls per inode. Without the module they call no server.
 
 **Test.** `test_selinux_label_is_read`, on a mock. The guest has no SELinux policy.
+
+**A second look for a fix.** In `llite/xattr_security.c`, the filter returns `EOPNOTSUPP` for both label names from the client's own state, before any request, so no
+way of asking on such a client helps. The metadata server's agent could read labels from the ZFS stream, but that stream has no inodes that are merely walked or compared.
+Refusing clients without a module would stop every site that has no labels. Nothing was built.

@@ -12,7 +12,11 @@ change loses at most a day of work, however long the alert has been ignored.
 
 **Cost.** While changes continue and nobody releases a hold, the holds grow by a point or two a day.
 
-**What remains.** The changes of one day share a hold, and a subtree that keeps changing still stops getting holds at its lower limits, because its own job would
-otherwise keep a version each day for good. The expected failure `test_mass_change_at_the_limit_holds_its_clean_point` stays.
+**Second fix.** A hold of the same day can still lack the files. Up to 1,024 holds, a change now shares one only if it is complete and no older than the `inodes` row of any
+sampled, affected file. A purge of old files therefore adds no hold, and the loss of new ones gets its own. Without any limit, unpacking and deleting source trees
+would add dozens of points a day. A hold on the range between two changes would keep every point of it.
 
-**Test.** `test_change_at_the_limit_shares_no_hold_that_is_over_a_day_older` in `tests/repository/test_mass_changes.py`.
+**What remains.** Above 1,024, the changes of one day share a hold. A subtree that keeps changing still stops getting holds at its lower limits, because its own job would
+otherwise keep a version each day for good.
+
+**Tests.** `test_change_at_the_limit_shares_no_hold_that_is_over_a_day_older` and `test_change_at_the_limit_shares_only_a_hold_that_has_its_files` in `tests/repository/test_mass_changes.py`.

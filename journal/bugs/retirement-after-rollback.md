@@ -13,7 +13,13 @@ accepts that. If one of them is retired, its share is unknown, so a full compari
 **Failed attempt.** The first version never forgot a name, so putting the newer disk back no longer helped, and a copying
 failback ignored the names. A model tester of this fix found both. A name now counts only while its server is retired or down.
 
-**Still open.** If no sender attempts a cut between the rollback and the retirement, nothing detects the rollback.
+**Without a cut between the rollback and the retirement,** nothing can detect the rollback. So each retirement now holds the newest complete point, which has what the server
+had lost (`test_point_before_an_unchecked_retirement_is_held`). That test also showed that later points keep the lost stripes, where the simulator reads zeros.
+Comparing the retired server's share by hash would fix that, but was not built: points would be partial for that comparison after every planned retirement. Requiring a cut
+before it proves nothing, because the last cut always precedes the rollback.
+
+**An undone deletion** is still open. The restored metadata server has no trace of it, and a ZFS stream names a freed object by its number, not by its FID. The simulator
+could list destroyed objects, but would then offer what Lustre does not. The backup keeps the data that the source has lost.
 
 **Cost.** One more read of the state store in each cut.
 

@@ -12,4 +12,15 @@ of a file was renamed: the removal of the staged link changes the inode's change
 Existing indexes have such signatures, so a signature can say that a file must be copied, but not that another program wrote
 it. The change was reverted.
 
-**State.** [`mirror --check`](check-of-a-mirror.md) finds the modifications. `--status` still does not: `test_mirror_that_reports_a_point_equals_it` in `tests/known_issues/test_restore.py` is an expected failure.
+**Fix.** Between updates, the mirror runs the read-only comparison of [`mirror --check`](check-of-a-mirror.md) on 16 directories at a time, for 5% of its time. The index has
+the position. The search stays at a batch with a difference, and `--status` exits with 3 for as long as that lasts, so no list of findings can become outdated.
+It repairs nothing and confirms each outdated signature with the backup, which avoids both faults above.
+
+| Option | Why not |
+|---|---|
+| A whole scan in each update | Hours for a large tree. |
+| `fanotify` | It misses other hosts, and the time in which the mirror is stopped. |
+
+**What remains.** A pass takes 20 times as long as `--check` with one worker, and a stopped mirror searches nothing. A batch is not divided, so a huge directory delays an update.
+
+**Tests.** `tests/recovery/test_mirror_inspection.py`.

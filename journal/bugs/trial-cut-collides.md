@@ -9,8 +9,8 @@ One run in ten failed with "barrier N arrived after N+1", and failed a cycle too
 The simulator reports both kinds of collision as `BarrierConflictError`. The check and the coordinator
 repeat their request after a random delay, for up to the maximum barrier timeout.
 
-On Lustre a collision still fails one of the two. A refused request there stops the flushing of the other
-barrier's queues, so a retry needs a change that only real Lustre can test.
+On Lustre, the agent of the MGS reports the conflict if it has an unexpired barrier of its own, and the refused process leaves the flushing of the queues to that barrier.
+`tests/source/test_lustre_barrier_conflicts.py` checks that on a mock; it has not run on Lustre. The first barrier's end can still stop the flushing of the repeated one.
 
 ## Test
 

@@ -27,6 +27,9 @@ One read of the ledger's state. If nothing was written after a manifest, its del
 program can detect. Receivers that run after the deletion reuse the number. In both cases [the loss of one manifest undoes nothing that was
 confirmed](lost-manifest-undid-publication.md), and senders report a lost point as a rollback.
 
+With `-c`, `verify` now makes the senders' comparison too, and exits with 1 if the repository lacks a publication, promotion or failback that they have recorded
+(`tests/regressions/test_verify_after_rollback.py`). It only warns if the source is unreachable, as after a disaster. The senders record no holds.
+
 ## Test
 
 `test_deletion_of_the_newest_manifests_is_an_error_until_a_repair` in `tests/recovery/test_verify.py`. The limit has two expected failures in
