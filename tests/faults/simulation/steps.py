@@ -112,7 +112,9 @@ class Simulation:
             replication=ReplicationConfig(**default_settings | settings),
             retention=RetentionConfig(keep_all_seconds, 0, 0),
             monitoring=MonitoringConfig(generator.choice([10, 300])),
-            source=SimpleNamespace(barrier_stops_storage=True, count_retired_shards=lambda: 0),
+            source=SimpleNamespace(
+                barrier_stops_storage=True, write_back_seconds=0, count_retired_shards=lambda: 0
+            ),
             paths=PathsConfig(),
             senders=[f"sender{index}" for index in range(sender_count)],
         )
