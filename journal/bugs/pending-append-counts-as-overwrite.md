@@ -28,6 +28,9 @@ A sample by `FID_HASH % 16` was planned first, but the detector would have had t
 
 **Wrong guess.** A first test appended 3,000 bytes to 8,000, and passed without the fix: the simulator reports old bytes only if they are at most twice the new ones.
 
+**Check.** A variant of the simulation rounded the reported ranges to records and proved every file. 33 seeds of appends, overlapping writes and truncations trimmed 115 tails,
+and 25 seeds with random faults 3 more, without a violation.
+
 **What remains.** Short updates, files of up to 4 KiB, a source that reports no ranges, and windows above the limit.
 
 **Test.** `tests/sender/test_deferred_appends.py` replaces an expected failure that wrote the pending rows itself, and so could not see a sender's proof.
