@@ -30,6 +30,7 @@ _MAX_DEFAULT_WORKER_COUNT = 8  # They saturate a link of 25 Gb/s, and each needs
 _HEARTBEATS_PER_TOTALS = 4  # The totals have a row for each source server.
 # A worker that holds the GIL in one long call of a library is busy, not hung.
 _MAX_SILENCE_SECONDS = 4 * SILENCE_TIMEOUT_SECONDS
+_RESTART_SILENCE_SECONDS = 15 * _MAX_SILENCE_SECONDS
 
 
 def count_workers(node: NodeConfig, all_nodes: Sequence[NodeConfig]) -> int:
@@ -45,6 +46,7 @@ def count_workers(node: NodeConfig, all_nodes: Sequence[NodeConfig]) -> int:
 class WorkerChannel(NamedTuple, Generic[ReportT, StateT]):
     """A worker's connection to its main process."""
 
+    worker_index: int
     lane: Lane
     sockets: socket.socket  # It receives the descriptors of the connections.
     pipe: Connection
@@ -98,8 +100,8 @@ class WorkerGroup(Generic[ReportT, StateT]):
         for own_end in self._sockets:
             own_end.setblocking(False)
         self._processes = [
-            SupervisedProcess("worker", functools.partial(_run_worker, target, lane, worker_end))
-            for lane, (_, worker_end) in zip(lanes, pairs, strict=True)
+            SupervisedProcess("worker", functools.partial(_run_worker, target, index, lane, end))
+            for index, (lane, (_, end)) in enumerate(zip(lanes, pairs, strict=True))
         ]
 
     def start_supervision(self, get_state: Callable[[int], StateT]) -> None:
@@ -122,7 +124,8 @@ class WorkerGroup(Generic[ReportT, StateT]):
                 functools.partial(answer_report, index),
                 functools.partial(record_exit, index),
             )
-            start_restarting_thread("worker supervision", process.serve_process, *callbacks)
+            serve = functools.partial(process.serve_process, *callbacks, _RESTART_SILENCE_SECONDS)
+            start_restarting_thread("worker supervision", serve)
 
     def get_reports(self) -> Mapping[int, ReportT]:
         """Return the latest of each worker that has ever reported."""
@@ -155,9 +158,10 @@ class WorkerGroup(Generic[ReportT, StateT]):
 
 def _run_worker(
     target: Callable[[WorkerChannel[ReportT, StateT]], None],
+    index: int,
     lane: Lane,
     sockets: socket.socket,
     pipe: Connection,
 ) -> None:
     with contextlib.suppress(EOFError, ConnectionError):  # The main process has ended.
-        target(WorkerChannel(lane, sockets, pipe))
+        target(WorkerChannel(index, lane, sockets, pipe))
