@@ -22,7 +22,7 @@ from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.rollback import Rollback
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES
-from fidsync.repository.retention.holds import hold_before_mass_deletion
+from fidsync.repository.retention.holds import hold_before_mass_deletion, hold_before_retirement
 
 RESERVATION_SECONDS = 60.0  # After this, the leader releases the base of an unused reservation.
 # In the keys of a compaction's runs. A plan can have the same ID, and must not publish them.
@@ -132,6 +132,7 @@ def publish_window(
     )
     if base and was_unread and not plan.rollback:
         start_indexes = base.unread_start_indexes or start_indexes  # Their records are older.
+    manifest = hold_before_retirement(manifest, plan.cut)
     if plan.rollback:
         manifest = _record_rollback(manifest, plan.rollback)
     if any(
@@ -145,6 +146,7 @@ def publish_window(
         plan=None,
         plan_id=manifest.sequence + 1 if reserves_id and not manifest.backfill else None,
         accepts_rollback=False,
+        failback_cursor=UNSET,
         last_point_id=position.point_id,
         abandoned_point_ids=manifest.abandoned_point_ids
         | BitMap64(range(manifest.last_point_id + 1, position.point_id)),
@@ -249,6 +251,7 @@ def _add_point(
         shard_names=plan.cut.shard_names,
         indexes=plan.cut.indexes,
         open_fids=plan.cut.open_fids,
+        unflushed_fids=plan.list_unflushed_fids(position),
         excluded_fids=plan.excluded_fids,
         exclude_patterns=position.exclude_patterns,
         unavailable_servers=plan.cut.unavailable_servers,
@@ -265,6 +268,6 @@ def _add_point(
     if previous and previous.point_id == point.point_id:
         names = ("cut_time_ns", "clock_ns", "backup_time_ns", "outage_ns", "entry_count")
         refreshed = replace(previous, **{name: getattr(point, name) for name in names})
-        return set_last_point(manifest, refreshed)
+        return set_last_point(manifest, replace(refreshed, unflushed_fids=point.unflushed_fids))
     manifest = catalog.add_point(manifest, point, plan_id)
     return hold_before_mass_deletion(manifest, catalog.scan_points(manifest, omits_fid_sets=True))
