@@ -1,9 +1,11 @@
 """`fidsync restore`."""
 
 import codecs
+import dataclasses
 import functools
 import os
 import re
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -25,13 +27,17 @@ from fidsync.cli.recovery_options import (
     warn_of_omissions,
     warn_of_paths,
 )
+from fidsync.cli.restore_output import ForecastPrinter, print_size, print_stage
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import validate_patterns
 from fidsync.recovery.destination.selection import Selection
+from fidsync.recovery.destination.update import resolve_local_path
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.restore.deleted import find_point_range, read_last_root, restore_deleted_files
+from fidsync.recovery.restore.dry_run import measure_restore
 from fidsync.recovery.restore.procedure import Restore
 from fidsync.recovery.restore.shared import SharedRestore
+from fidsync.recovery.restore.stages import StagedRestore, plan_stages
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.query.resolution import normalize_path
 from fidsync.watchdog import read_standard_input
@@ -72,6 +78,17 @@ def run_command(
             "--deleted-since", metavar="TIME", help="Add only the files deleted since TIME."
         ),
     ] = None,
+    first_texts: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--first",
+            metavar="PATH",
+            help="Complete and announce this subtree before the rest. Repeatable, in order.",
+        ),
+    ] = None,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only print the files and bytes of each stage.")
+    ] = False,
     allows_pending: Annotated[
         bool,
         typer.Option("--partial", help="Use the newest point of any kind. Omit pending files."),
@@ -96,14 +113,46 @@ def run_command(
     else:
         listed_paths = _read_path_list(list_path) if list_path else ()
         selection = Selection(b"/", paths + listed_paths, tuple(patterns))
+    first_paths = tuple(normalize_path(os.fsencode(text)) for text in first_texts or [])
+    if first_paths and (skips_existing or deletion_time is not None):
+        raise ConfigurationError(
+            "--first needs an empty DESTINATION, so it cannot be combined with --skip-existing or "
+            "--deleted-since"
+        )
+    if is_dry_run and deletion_time is not None:
+        raise ConfigurationError("--dry-run and --deleted-since cannot be combined")
+    plan_stages(selection, first_paths)  # Checks the paths before the repository is opened.
     selector = PointSelector(point_id, time_text, allows_pending)
     repository = open_repository(config_path, url)
 
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
         warn = functools.cache(print_warning)
-        restore = Restore(
-            repository, manifest, WorkerPool(1), selector, selection, report_progress, warn, paths
+        create_restore: Callable[..., Restore] = Restore
+        if first_paths:
+            announce = functools.cache(functools.partial(print_stage, destination, as_json))
+            create_restore = functools.partial(
+                StagedRestore, first_paths=first_paths, announce_stage=announce
+            )
+        restore = create_restore(
+            repository,
+            manifest,
+            WorkerPool(1),
+            selector,
+            selection,
+            report_progress,
+            warn,
+            paths + first_paths,
+            report_forecast=ForecastPrinter().print_forecast,
         )
+        if is_dry_run:
+            is_merge = skips_existing and destination.exists()
+            existing_path = resolve_local_path(destination) if is_merge else None
+            with WorkerPool(worker_count) as pool:
+                size = dataclasses.replace(restore, pool=pool).run_despite_losses(
+                    lambda attempt: measure_restore(attempt, first_paths, existing_path)
+                )
+            print_size(size, as_json)
+            return
         shared = SharedRestore(restore, destination, worker_count)
         if deletion_time is not None:
             report = shared.add_entries(

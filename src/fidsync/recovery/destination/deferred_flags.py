@@ -4,6 +4,7 @@ They are listed in the staging directory before the merge, and set after the com
 """
 
 import os
+from collections.abc import Set
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -38,10 +39,17 @@ def save_deferred_flags(index: DestinationIndex, staged_root: int, staging_path:
         write_file_atomically(staging_path / FLAGS_FILE_NAME, data)
 
 
-def set_deferred_flags(existing: Destination, staging_path: Path, report: Report) -> None:
+def set_deferred_flags(
+    existing: Destination,
+    staging_path: Path,
+    report: Report,
+    kept_inode_numbers: Set[int] = frozenset(),
+) -> None:
+    """The entries with `kept_inode_numbers` stay in the list, for a later call."""
     if not (items := _read_items(staging_path)):
         return
-    for path, inode_number, flags in items:
+    kept_items = [item for item in items if item.inode_number in kept_inode_numbers]
+    for path, inode_number, flags in sorted(set(items) - set(kept_items)):
         try:
             with (
                 suppress(*ABSENCE_ERRORS),
@@ -56,7 +64,10 @@ def set_deferred_flags(existing: Destination, staging_path: Path, report: Report
             report.failure_counts[reason] = report.failure_counts.get(reason, 0) + 1
             report.rejected_attributes.append(PathProblem(path, reason))
     existing.sync_writes()
-    (staging_path / FLAGS_FILE_NAME).unlink()
+    if kept_items:
+        write_file_atomically(staging_path / FLAGS_FILE_NAME, encode_msgpack(kept_items))
+    else:
+        (staging_path / FLAGS_FILE_NAME).unlink()
 
 
 def _read_items(staging_path: Path) -> list[_Item]:

@@ -48,6 +48,7 @@ from fidsync.recovery.destination.properties import (
     get_short_path,
 )
 from fidsync.recovery.destination.result import TaskResult, describe_rejection
+from fidsync.recovery.destination.stage_links import add_later_links
 from fidsync.recovery.destination.tasks import (
     TASK_BYTES,
     EntryTask,
@@ -73,8 +74,13 @@ def write_files(task: EntryTask) -> TaskResult:
             "SELECT fid, parent_fid, name, origin FROM pending "
             "WHERE fid BETWEEN ? AND ? AND NOT is_directory",
             [task.first_fid, task.last_fid],
-        )
-        return write_links(task.update, index, directories, rows)
+        ).fetchall()
+        links = [(row[0], Link(*row[1:3])) for row in rows if row[3] == Origin.EARLIER_STAGE]
+        rows = [row for row in rows if row[3] != Origin.EARLIER_STAGE]
+        result = write_links(task.update, index, directories, rows)
+        if links:
+            add_later_links(directories, task.update.target.root_fid, links, result)
+        return result
 
 
 def write_links(

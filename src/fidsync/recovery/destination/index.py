@@ -92,6 +92,7 @@ class Origin(enum.IntEnum):
     ABSENT = 0
     SAME_NAME = 1
     OTHER_NAME = 2
+    EARLIER_STAGE = 3  # Of `restore --first`. The entry is only linked, and its `size` is 0.
 
 
 class Disposal(enum.IntEnum):
@@ -178,6 +179,9 @@ class DestinationState(msgspec.Struct, kw_only=True):
     listing: Listing | None = None  # The steps begin when it has ended.
     checkpoint_count: int = 0  # Of a mirror's update. Its staging directory has at least as many.
     batched_count: int = 0  # The files that were written from `batches`.
+    listed_entry_count: int = 0  # These three are only for the forecast of a restore.
+    listed_bytes: float = 0
+    written_cost: float = 0
     merged_directory_count: int = 0  # The rows of `pending` for directories that already exist.
     step_index: int = 0
     resume_key: ResumeKey = FIRST_KEY  # The work of the step below this key is durable.

@@ -89,6 +89,15 @@ class Report(msgspec.Struct, kw_only=True):
         """Add a second pass over the same selection, which finds the same omissions again."""
         self.add_report(replace(other, excluded_entry_count=0))
         self.pending_files = other.pending_files
+        self._remove_duplicates()
+
+    def add_stage(self, other: "Report") -> None:
+        """Add a stage of `restore --first`, which can name the ancestors of earlier ones again."""
+        self.add_report(other)
+        self.pending_files = list({file.path: file for file in self.pending_files}.values())
+        self._remove_duplicates()
+
+    def _remove_duplicates(self) -> None:
         for name in (
             "open_files",
             "unverified_files",

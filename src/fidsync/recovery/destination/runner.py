@@ -47,12 +47,14 @@ class UpdateRunner:
         *,
         existing: Destination | None = None,
         records_signatures: bool = False,
+        add_cost: Callable[[int], None] = lambda _cost: None,
     ) -> None:
         assert state.target is not None
         self._destination = destination
         self._index = index
         self._state = state
         self._pool = pool
+        self._add_cost = add_cost
         self._report_progress = report_progress
         self._update = UpdateContext(
             view,
@@ -75,6 +77,7 @@ class UpdateRunner:
             for task, result in self._run_with_checkpoints(write_batch, tasks):
                 lost_count = sum(problem.kind == ProblemKind.LOST for problem in result.problems)
                 state.batched_count += remove_batch(index, task) - lost_count
+                self._add_cost(task.cost)
                 self._report_progress("Writing small files", state.batched_count, None)
             if state.listing.levels:
                 planner.plan_round(self._update.view, self._pool)
@@ -99,6 +102,7 @@ class UpdateRunner:
                 for task, _ in self._run_with_checkpoints(step.run_task, tasks):
                     state.resume_key = task.end_key
                     completed_cost += task.cost
+                    self._add_cost(task.cost)
                     self._report_progress(step.description, completed_cost, total_cost)
             state.step_index, state.resume_key = state.step_index + 1, FIRST_KEY
 

@@ -22,6 +22,7 @@ from fidsync.recovery.destination.index import (
     DestinationIndex,
     DestinationState,
     Listing,
+    Origin,
     Problem,
     ProblemKind,
 )
@@ -74,6 +75,15 @@ class Selection(NamedTuple):
         return self._replace(root=root, paths=tuple(p for p in self.paths if is_within(p, root)))
 
 
+class EarlierStages(NamedTuple):
+    """What the completed stages of `restore --first` have written."""
+
+    skipped_links: list[Link]  # Their subtrees.
+    directory_fids: BitMap64  # The ancestors of those.
+    linked_fids: BitMap64  # The files that have more names.
+    entry_count: int = 0
+
+
 def is_within(path: bytes, directory: bytes) -> bool:
     return (path + b"/").startswith(directory.rstrip(b"/") + b"/")
 
@@ -110,6 +120,7 @@ class CopyPlanner:
         selection: Selection,
         existing: Directories | None = None,
         staging_names: Sequence[bytes] = (),
+        earlier_stages: EarlierStages | None = None,
     ) -> None:
         assert state.listing
         self._index = index
@@ -125,6 +136,9 @@ class CopyPlanner:
         }
         self._existing = existing
         self._staging_names = staging_names
+        self._earlier_stages = earlier_stages
+        if earlier_stages:
+            self._listing.existing_fids |= earlier_stages.directory_fids
         self._batched_files: list[pl.DataFrame] = []
         self._root = tree.resolve_path(selection.root)
         self._visited_fids = index.select_fids("SELECT fid FROM pending WHERE is_directory")
@@ -256,6 +270,9 @@ class CopyPlanner:
     def _add_rows(self, rows: pl.DataFrame, ancestor_fids: BitMap64) -> BitMap64:
         """Add the selected `rows`. Return the directories that can have selected entries."""
         self._listing.optional_fids |= ancestor_fids
+        if self._earlier_stages and (links := self._earlier_stages.skipped_links):
+            skipped = pl.DataFrame(links, rows.select(Link._fields).schema, orient="row")
+            rows = rows.join(skipped, Link._fields, "anti", maintain_order="left")
         if self._rules:
             is_matched = self._rules.match_entries(rows)
             self._remove_matched_patterns(rows.filter(is_matched))
@@ -297,7 +314,17 @@ class CopyPlanner:
         is_simple = (pl.col("link_count") == 1) & (pl.col("size") <= TASK_BYTES)
         is_batched = IS_AVAILABLE & ~_IS_DIRECTORY & is_simple & ~is_in_bitmap(reported_fids)
         self._batched_files.append(rows.filter(is_batched).select(*ENTRY_SCHEMA, "size"))
-        add_entries(self._index, rows.remove(is_batched))
+        add_entries(self._index, other_rows := rows.remove(is_batched))
+        if self._earlier_stages:
+            fids = to_bitmap(other_rows["fid"]) & self._earlier_stages.linked_fids
+            statement = (
+                f"UPDATE pending SET origin = {Origin.EARLIER_STAGE}, size = 0 WHERE fid = ?"
+            )
+            self._index.connection.executemany(statement, zip(fids))
+        self._state.listed_entry_count += rows.height
+        # A float cannot overflow with the sizes of sparse files.
+        byte_count = rows.filter(IS_AVAILABLE & ~_IS_DIRECTORY)["size"].cast(pl.Float64).sum()
+        self._state.listed_bytes += float(byte_count)
 
     def _remove_unused_directories(self) -> None:
         incomplete = self._index.list_problems(ProblemKind.INCOMPLETE)

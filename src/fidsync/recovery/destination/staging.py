@@ -18,6 +18,7 @@ from fidsync.recovery.destination.directories import DIRECTORY_FLAGS, closing_de
 from fidsync.recovery.destination.index import DestinationError
 
 INDEX_NAME = "index.sqlite"  # Of a restore.
+STAGES_NAME = "command-stages"  # In place of the index, with `restore --first`.
 NEW_ROOT_NAME = "command-new-root"  # A merge has created the destination.
 # Of a root that has yet to get its attributes. It outlasts the staging directory.
 UNFINISHED_MODE = stat.S_ISVTX | stat.S_IRWXU

@@ -22,6 +22,7 @@ from fidsync.recovery.destination.directories import (
     closing_descriptor,
     remove_tree,
 )
+from fidsync.recovery.destination.forecast import Forecaster, ReportForecast, ignore_forecast
 from fidsync.recovery.destination.index import (
     SYNTHETIC_ROOT_FID,
     DestinationError,
@@ -43,11 +44,12 @@ from fidsync.recovery.destination.report import (
 from fidsync.recovery.destination.runner import UpdateRunner
 from fidsync.recovery.destination.selection import (
     CopyPlanner,
+    EarlierStages,
     Selection,
     create_listing,
     get_root_fid,
 )
-from fidsync.recovery.destination.staging import INDEX_NAME
+from fidsync.recovery.destination.staging import INDEX_NAME, STAGES_NAME
 from fidsync.recovery.destination.steps import STEPS
 from fidsync.recovery.destination.update import Destination, open_root, resolve_local_path
 from fidsync.recovery.points.handle import create_handle
@@ -122,6 +124,13 @@ class Restore:
     defers_flags: bool = False  # Later parts add entries, so the caller runs `set_flags`.
     is_root_exposed: bool = False  # The destination is a mountpoint that grants too much access.
     accepts_unread: bool = False  # See `PointTree`. The caller has checked the selected files.
+    report_forecast: ReportForecast = ignore_forecast
+    earlier_stages: EarlierStages | None = None  # Only in a stage of `StagedRestore`,
+    hold_label: str = ""  # and all of those share this hold.
+
+    def describe_stages(self) -> str:
+        """Hosts share their work only if this is equal."""
+        return ""
 
     def run_despite_losses(self, run: Callable[["Restore"], T]) -> T:
         def run_attempt(manifest: Manifest) -> T:
@@ -278,17 +287,17 @@ class Restore:
 
     def _check_selection(self, path: Path) -> PointTree | None:
         """A wrong selection must not create the destination."""
-        return None if resolve_local_path(path).exists() else self._open_tree(self.selector)
+        return None if resolve_local_path(path).exists() else self.open_tree(self.selector)
 
     def read_root(self) -> Inode | None:
         """Also checks the selection."""
-        return self._open_tree(self.selector).resolve_path(self.selection.root).inode
+        return self.open_tree(self.selector).resolve_path(self.selection.root).inode
 
     def read_root_times(self) -> tuple[int, int] | None:
         inode = self.read_root()
         return (inode.atime_ns, inode.mtime_ns) if inode else None
 
-    def _open_tree(self, selector: PointSelector) -> PointTree:
+    def open_tree(self, selector: PointSelector) -> PointTree:
         root_path, paths, patterns, _ = self.selection
         view = selector.open_view(self.repository, self.manifest, paths or [root_path], self.warn)
         tree = PointTree(view, accepts_unread=self.accepts_unread)
@@ -310,6 +319,11 @@ class Restore:
         restarts: bool = False,
     ) -> WrittenTree:
         """With `restarts`, keep the point of the saved state, but replace its plan."""
+        if not existing and (destination.staging_path / STAGES_NAME).exists():
+            raise DestinationError(
+                f"{destination.path} holds an interrupted restore with --first; repeat that "
+                "command, or choose an empty directory"
+            )
         if not existing and not can_restore_into(destination):
             destination.check_empty(NOT_EMPTY_REMEDY)
         with ExitStack() as stack:
@@ -333,15 +347,15 @@ class Restore:
         if state := marker.state if marker else read_saved_state(index_path):
             remedy = f"delete {existing.staging_path}" if existing else "choose an empty directory"
             point_id = self._check_resumption(state, remedy)
-            tree = self._open_tree(PointSelector(point_id, allows_pending=True))
+            tree = self.open_tree(PointSelector(point_id, allows_pending=True))
         elif existing:
             _remove_entries(destination)  # Left by an interrupted merge.
         else:
             destination.check_empty(NOT_EMPTY_REMEDY)
-        tree = tree or self._open_tree(self.selector)
+        tree = tree or self.open_tree(self.selector)
         root = tree.resolve_path(self.selection.root)
         label = create_hold_label("restore", (existing or destination).path)
-        label = (state and state.hold_label) or label
+        label = (state and state.hold_label) or self.hold_label or label
         if marker:
             report = _recreate_report(marker, tree, root)
         else:
@@ -364,7 +378,7 @@ class Restore:
                     save_deferred_flags(index, destination.descriptor, destination.path.parent)
                     self._fill_mountpoints(existing, index, tree, root, report)
             if not existing:
-                destination.write_marker(encode_msgpack(_create_marker(state, report)))
+                write_marker(destination, state, report)
         keeps_root = existing or get_root_fid(root) == SYNTHETIC_ROOT_FID
         return WrittenTree(report, None if keeps_root else root.get_inode(), label)
 
@@ -380,11 +394,25 @@ class Restore:
         self.report_progress("Listing files", 0, None)
         index.create_tables()
         index.clear_plan()
+        state = self.create_state(destination.inode_number, tree, root, hold_label)
+        with self._open_planner(destination, existing, index, state, tree) as planner:
+            planner.plan_roots()
+            planner.plan_round(create_handle(self.repository, tree.view), self.pool)
+        if get_root_fid(root) != SYNTHETIC_ROOT_FID:
+            destination.remove_default_acl()
+            destination.make_private()
+            destination.check_empty(NOT_EMPTY_REMEDY)
+        index.commit_state(state)
+        return state
+
+    def create_state(
+        self, inode_number: int, tree: PointTree, root: Entry, hold_label: str
+    ) -> DestinationState:
         root_fid = get_root_fid(root)
-        state = DestinationState(
+        return DestinationState(
             repository_id=self.manifest.repository_id,
             path=self.selection.root,
-            inode_number=destination.inode_number,
+            inode_number=inode_number,
             target=SubtreeVersion(
                 tree.point.point_id, tree.point.epoch, root_fid, [], tree.point.first_cut_time_ns
             ),
@@ -396,15 +424,6 @@ class Restore:
             selection_digest=self._digest_selection(),
             unmatched_patterns=self.selection.list_required_patterns(),
         )
-        with self._open_planner(destination, existing, index, state, tree) as planner:
-            planner.plan_roots()
-            planner.plan_round(create_handle(self.repository, tree.view), self.pool)
-        if root_fid != SYNTHETIC_ROOT_FID:
-            destination.remove_default_acl()
-            destination.make_private()
-            destination.check_empty(NOT_EMPTY_REMEDY)
-        index.commit_state(state)
-        return state
 
     @contextmanager
     def _open_planner(
@@ -417,10 +436,14 @@ class Restore:
     ) -> Iterator[CopyPlanner]:
         assert state.target and state.listing
         root_fid = state.target.root_fid
-        directories = Directories(index, root_fid, existing.descriptor) if existing else None
+        directories = None
+        if existing and not self.earlier_stages:  # A stage finds conflicts only when it is merged.
+            directories = Directories(index, root_fid, existing.descriptor)
         names = [item.staging_path.name.encode() for item in (destination, existing) if item]
         with closing(directories) if directories else nullcontext():
-            yield CopyPlanner(index, tree, state, self.selection, directories, names)
+            yield CopyPlanner(
+                index, tree, state, self.selection, directories, names, self.earlier_stages
+            )
 
     def _run_update(
         self,
@@ -432,14 +455,29 @@ class Restore:
     ) -> UpdateRunner:
         handle = create_handle(self.repository, tree.view)
         handle = handle._replace(accepts_unread=self.accepts_unread)
+        forecaster = Forecaster(state, self._count_entries(tree, existing), self.report_forecast)
         runner = UpdateRunner(
-            destination, index, state, handle, self.pool, self.report_progress, existing=existing
+            destination,
+            index,
+            state,
+            handle,
+            self.pool,
+            self.report_progress,
+            existing=existing,
+            add_cost=forecaster.add_cost,
         )
         if state.listing:
             with self._open_planner(destination, existing, index, state, tree) as planner:
                 runner.run_walk(planner)
         runner.run_steps(STEPS)
         return runner
+
+    def _count_entries(self, tree: PointTree, existing: Destination | None) -> int | None:
+        """Return None unless the restore writes the whole point, whose size is known."""
+        is_whole = self.selection in (Selection(), Selection(paths=(b"/",)))
+        if is_whole and self.earlier_stages:
+            return tree.point.entry_count - self.earlier_stages.entry_count
+        return tree.point.entry_count if is_whole and not existing else None
 
     def _create_report(
         self, index: DestinationIndex, state: DestinationState, tree: PointTree
@@ -503,6 +541,7 @@ def can_restore_into(destination: Destination) -> bool:
     return (
         destination.is_empty(destination.staging_path.name)
         or (destination.staging_path / INDEX_NAME).exists()
+        or (destination.staging_path / STAGES_NAME).exists()
         or destination.read_marker() is not None
     )
 
@@ -530,11 +569,12 @@ def _remove_entries(destination: Destination) -> None:
         remove_tree(destination.descriptor, os.fsencode(name))
 
 
-def _create_marker(state: DestinationState, report: Report) -> _Marker:
+def write_marker(destination: Destination, state: DestinationState, report: Report) -> None:
     state.omitted_count, state.failure_counts = report.omitted_count, report.failure_counts
     state.excluded_entry_count = report.excluded_entry_count
     state.unmatched_patterns = report.unmatched_patterns
-    return _Marker(state, report.written_entry_count, bool(report.excluded_files))
+    marker = _Marker(state, report.written_entry_count, bool(report.excluded_files))
+    destination.write_marker(encode_msgpack(marker))
 
 
 def _load_marker(destination: Destination) -> _Marker | None:

@@ -249,7 +249,7 @@ class SharedRestore:
         return digest_command(description, *arguments)
 
     def _write_tree(self, destination: Destination) -> WrittenTree:
-        write = functools.partial(Restore.write_directory, path=destination.path)
+        write = functools.partial(type(self.restore).write_directory, path=destination.path)
         if destination.is_empty():
             destination.remove_marker()  # The restored files may have been deleted.
             destination.create_staging()
@@ -258,7 +258,8 @@ class SharedRestore:
                 staging_path = stack.enter_context(destination.open_private_staging(creates=False))
             except FileNotFoundError:  # Only the last step remains.
                 return self.restore.run_despite_losses(write)
-            return self._run_on_hosts(destination, staging_path, "", write, WrittenTree)
+            description = self.restore.describe_stages()
+            return self._run_on_hosts(destination, staging_path, description, write, WrittenTree)
 
     def _run_on_hosts(
         self,
