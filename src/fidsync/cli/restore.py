@@ -38,7 +38,7 @@ from fidsync.recovery.restore.dry_run import measure_restore
 from fidsync.recovery.restore.procedure import Restore
 from fidsync.recovery.restore.shared import SharedRestore
 from fidsync.recovery.restore.stages import StagedRestore, plan_stages
-from fidsync.recovery.workers import WorkerPool
+from fidsync.recovery.workers import WorkerPool, count_reading_workers
 from fidsync.repository.query.resolution import normalize_path
 from fidsync.watchdog import read_standard_input
 
@@ -124,6 +124,7 @@ def run_command(
     plan_stages(selection, first_paths)  # Checks the paths before the repository is opened.
     selector = PointSelector(point_id, time_text, allows_pending)
     repository = open_repository(config_path, url)
+    worker_count = worker_count or count_reading_workers(repository.store.url)
 
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
         warn = functools.cache(print_warning)

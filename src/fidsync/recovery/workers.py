@@ -106,6 +106,16 @@ class WorkerPool:
                 self._condition.notify_all()
 
 
+def is_remote(repository_url: str) -> bool:
+    """Return whether each read of the repository can take tens of milliseconds."""
+    return repository_url.startswith("s3://")
+
+
+def count_reading_workers(repository_url: str) -> int:
+    """A worker waits for a remote repository half of the time, so each core then gets two."""
+    return WorkerPool().local_worker_count * (2 if is_remote(repository_url) else 1)
+
+
 def take_until(tasks: Iterator[TaskT], deadline: float) -> Iterator[TaskT]:
     """Yield tasks until `time.monotonic` reaches `deadline`. The others remain in `tasks`."""
     while time.monotonic() < deadline and (task := next(tasks, None)) is not None:

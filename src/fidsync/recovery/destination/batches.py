@@ -29,7 +29,8 @@ class BatchTask(NamedTuple):
 
 def add_batches(index: DestinationIndex, files: pl.DataFrame, worker_count: int) -> None:
     files = files.sort("fid").with_columns(cost=pl.col("size") + ENTRY_COST)
-    task_cost = compute_task_cost(int(files["cost"].sum()), worker_count)
+    # A batch of any size waits for about six reads of the repository in sequence.
+    task_cost = compute_task_cost(int(files["cost"].sum()), worker_count, tasks_per_worker=1)
     task_indexes, start = (files["cost"].cum_sum() - files["cost"]) // task_cost, 0
     for row_count in task_indexes.rle().struct["len"]:
         batch, start = files.slice(start, row_count), start + row_count

@@ -102,8 +102,10 @@ def get_root_fid(root: Entry) -> int:
     return root.fid if is_directory else SYNTHETIC_ROOT_FID
 
 
-def create_listing(root_fid: int) -> Listing:
-    return Listing([], FIRST_ROUND_ROW_COUNT, existing_fids=BitMap64([root_fid]))
+def create_listing(root_fid: int, *, is_remote: bool = False) -> Listing:
+    """From a remote repository, a small round takes as long as a large one's listing."""
+    row_limit = _MAX_ROUND_ROW_COUNT if is_remote else FIRST_ROUND_ROW_COUNT
+    return Listing([], row_limit, existing_fids=BitMap64([root_fid]))
 
 
 class CopyPlanner:

@@ -92,8 +92,10 @@ class RangeTask(NamedTuple):
         return self.fid, self.end
 
 
-def compute_task_cost(total_cost: float, worker_count: int) -> int:
-    cost = int(total_cost) // (_TASKS_PER_WORKER * worker_count)
+def compute_task_cost(
+    total_cost: float, worker_count: int, tasks_per_worker: int = _TASKS_PER_WORKER
+) -> int:
+    cost = int(total_cost) // (tasks_per_worker * worker_count) + 1
     return min(max(cost, _MIN_TASK_COST), MAX_TASK_COST)
 
 

@@ -61,7 +61,7 @@ from fidsync.recovery.points.salvage import T, call_despite_losses
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.points.tree import Inode, Link, PathNotFoundError
 from fidsync.recovery.progress import ReportProgress, ReportWarning, ignore_progress, ignore_warning
-from fidsync.recovery.workers import WorkerPool
+from fidsync.recovery.workers import WorkerPool, is_remote
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.query.pending import ExactPointFinder
 from fidsync.repository.query.resolution import normalize_path
@@ -416,7 +416,7 @@ class Restore:
             target=SubtreeVersion(
                 tree.point.point_id, tree.point.epoch, root_fid, [], tree.point.first_cut_time_ns
             ),
-            listing=create_listing(root_fid),
+            listing=create_listing(root_fid, is_remote=is_remote(self.repository.store.url)),
             hold_label=hold_label,
             time_text=self.selector.time_text,
             allows_pending=self.selector.allows_pending,
