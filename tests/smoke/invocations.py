@@ -101,6 +101,11 @@ INVOCATIONS = [
         "{} --repeats 1",
         "INODES_PER_RUN = 1000; DIRECTORIES_PER_RUN = 200",
     ),
+    Invocation(
+        "benchmarks/restore.py",
+        "prepare {} --periods 11 && run {} shared compact --cores 1 --delay-seconds 0",
+        "FILES_PER_JOB = 1",
+    ),
     Invocation("benchmarks/roofline.py", "--files 200", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/simulator.py",
