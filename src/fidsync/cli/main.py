@@ -43,6 +43,7 @@ COMMANDS = {
         "diff": "List the changes between two recovery points.",
         "history": "List the versions of a path.",
         "restore": "Copy a recovery point to a directory.",
+        "drill": "Restore and check a sample, and project the time of a whole recovery.",
         "mount": "Mount a recovery point.",
         "mirror": "Keep a directory equal to the newest recovery point.",
         "promote": "Fence the primary site, so that it can no longer publish.",

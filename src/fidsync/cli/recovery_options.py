@@ -59,7 +59,7 @@ WorkersOption = Annotated[
         min=1,
         max=1024,
         help="The number of worker processes.",
-        show_default="one per core, up to 16",
+        show_default="one per core, up to 16; twice that to restore from S3",
     ),
 ]
 DestinationArgument = Annotated[

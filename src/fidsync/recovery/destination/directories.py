@@ -120,19 +120,26 @@ class DirectoryCache:
         return os.open(name, DIRECTORY_FLAGS, dir_fd=parent)
 
 
-def remove_tree(parent: int, name: bytes) -> None:
+def remove_tree(parent: int, name: bytes, *, clears_flags: bool = False) -> None:
     """Remove an entry of any type and depth. A mountpoint below it is an error."""
     links = [Link(0, b""), Link(0, name)]  # Their indexes serve as FIDs.
     stack = [1]
+
+    def remove_leaf(directory: int, name: bytes) -> bool:
+        targets: list[int | bytes] = (
+            [directory, get_short_path(directory, name)] if clears_flags else []
+        )
+        return call_despite_flags(partial(_remove_leaf, directory, name), targets)
+
     with closing(DirectoryCache(links.__getitem__, 0, parent)) as directories:
         while stack:
             link = links[stack[-1]]
-            if _remove_leaf(directories.open_directory(link.parent_fid), link.name):
+            if remove_leaf(directories.open_directory(link.parent_fid), link.name):
                 stack.pop()
                 continue
             directory = directories.open_writable(key := stack[-1])
             for child_name in map(os.fsencode, os.listdir(directory)):
-                if not _remove_leaf(directory, child_name):
+                if not remove_leaf(directory, child_name):
                     stack.append(len(links))
                     links.append(Link(key, child_name))
 

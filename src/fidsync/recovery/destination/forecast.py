@@ -55,6 +55,6 @@ class Forecaster:
                 state.listed_bytes,
                 completed_cost / total_cost,
                 (total_cost - completed_cost) * seconds_per_cost,
-                not is_listed and self._total_entry_count is None,
+                not is_listed and not self._total_entry_count,
             )
         )

@@ -7,6 +7,7 @@ signature, so any other entry is compared with the backup.
 import errno
 import os
 import stat
+from collections.abc import Iterable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -31,7 +32,7 @@ from fidsync.recovery.points.handle import (
     open_cached_repository,
     open_cached_view,
 )
-from fidsync.recovery.points.reader import read_extents
+from fidsync.recovery.points.reader import Extent, read_extents
 from fidsync.recovery.points.tree import Inode, Link, iterate_inodes
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.recovery.workers import WorkerPool
@@ -150,10 +151,23 @@ def _compare_listing(
 
 
 def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
+    if not has_equal_status(path, inode, task.compares_owners):
+        return False
+    if not stat.S_ISREG(inode.mode) or inode.is_excluded:
+        return True
+    store = open_cached_repository(task.view.url).store
+    pages = open_cached_view(task.view).scan_table(CHUNKS, (inode.fid, 0), (inode.fid, inode.size))
+    return has_equal_data(
+        path, inode, (item for rows in pages for item in read_extents(store, rows))
+    )
+
+
+def has_equal_status(path: bytes, inode: Inode, compares_owners: bool) -> bool:
+    """Compare all but the data of a regular file."""
     status = os.lstat(path)
     mode = stat.S_IFMT(inode.mode) if inode.is_excluded else inode.mode
     xattrs = {name: value for name, value in inode.decode_xattrs().items() if _is_compared(name)}
-    if not task.compares_owners:  # Expect what `AttributeWriter` sets without root.
+    if not compares_owners:  # Expect what `AttributeWriter` sets without root.
         if stat.S_ISDIR(mode):
             mode |= stat.S_IRUSR | stat.S_IXUSR
         elif (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
@@ -165,7 +179,7 @@ def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
         mode = stat.S_IFLNK | stat.S_IMODE(status.st_mode)  # Linux cannot set it.
     if (status.st_mode, status.st_mtime_ns) != (mode, inode.mtime_ns):
         return False
-    if task.compares_owners and (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
+    if compares_owners and (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
         return False
     if _read_xattrs(path) != xattrs:
         return False
@@ -173,9 +187,7 @@ def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
         return os.readlink(path) == inode.symlink_target
     if not stat.S_ISREG(mode):
         return True
-    if inode.is_excluded:
-        return status.st_size == 0
-    return status.st_size == inode.size and _has_equal_data(task.view, path, inode)
+    return status.st_size == (0 if inode.is_excluded else inode.size)
 
 
 def _is_compared(xattr_name: bytes) -> bool:
@@ -194,11 +206,10 @@ def _read_xattrs(path: bytes) -> dict[bytes, bytes]:
     return {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
 
 
-def _has_equal_data(view: ViewHandle, path: bytes, inode: Inode) -> bool:
-    store, position = open_cached_repository(view.url).store, 0
-    pages = open_cached_view(view).scan_table(CHUNKS, (inode.fid, 0), (inode.fid, inode.size))
+def has_equal_data(path: bytes, inode: Inode, extents: Iterable[Extent]) -> bool:
+    position = 0
     with closing_descriptor(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)) as file:
-        for extent in (extent for rows in pages for extent in read_extents(store, rows)):
+        for extent in extents:
             data = extent.get_intact_data()[: inode.size - extent.offset]
             if not _is_zero(file, position, extent.offset):
                 return False

@@ -1,0 +1,1 @@
+"""`fidsync drill`: a timed and checked restore of a sample."""
