@@ -240,9 +240,9 @@ def run_benchmark(
     with run_s3_server(directory / "s3") as environment:
         os.environ.update(environment)
         if "restic" in cases and not (marker := directory / "restic.done").exists():
-            subprocess.run([*restore, "--path=/period-0", output], check=True)
+            subprocess.run([*restore, "--path=/period-0", tree := output / "tree"], check=True)
             for arguments in (["init"], ["backup", "--read-concurrency=16", "."]):
-                options = {"cwd": output, "env": get_peer_environment(directory), "check": True}
+                options = {"cwd": tree, "env": get_peer_environment(directory), "check": True}
                 subprocess.run(["restic", "--quiet", "--no-cache", *arguments], **options)
             marker.touch()
             remove_tree(output)
@@ -259,8 +259,8 @@ def run_benchmark(
                 elif case == "separate":
                     commands = [[*restore, f"--path=/{name}", output / name] for name in names]
                 elif case == "shared":
-                    commands = [[*restore, *(f"--path=/{name}" for name in names), output]] * hosts
-                    paths = paths if periods > 1 else [output]
+                    destination = output if periods > 1 else paths[0]
+                    commands = [[*restore, *(f"--path=/{name}" for name in names), destination]] * hosts
                 else:
                     commands = [[*restore, "--first", f"/{case}", output]] * hosts
                     paths, file_count = [output / case], JOB_COUNT * FILES_PER_JOB // 10

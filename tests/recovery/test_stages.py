@@ -362,8 +362,10 @@ def test_forecast_extrapolates_from_the_resumed_work(monkeypatch, total_count, e
     state = DestinationState(repository_id="", path=b"/", inode_number=0, listed_entry_count=100)
     state.listing, forecasts = Listing([[1]], 1), []
     monkeypatch.setattr(forecast.time, "monotonic", iter([0, 4]).__next__)
-    state.written_cost = 30 * tasks.ENTRY_COST
-    forecast.Forecaster(state, total_count, forecasts.append).add_cost(20 * tasks.ENTRY_COST)
+    state.written_cost = 25 * tasks.ENTRY_COST
+    forecaster = forecast.Forecaster(state, total_count, forecasts.append)
+    for entry_count in (5, 20):
+        forecaster.add_cost(entry_count * tasks.ENTRY_COST)
     monkeypatch.undo()
     assert forecasts[0].remaining_seconds == pytest.approx(expected_seconds)
     assert forecasts[0].is_lower_bound == (total_count is None)

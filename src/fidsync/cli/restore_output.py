@@ -15,7 +15,7 @@ from fidsync.recovery.restore.dry_run import RestoreSize
 from fidsync.recovery.restore.stages import StageResult
 from fidsync.text import escape_text
 
-FIRST_FORECAST_SECONDS = 10.0
+FIRST_FORECAST_SECONDS = 15.0  # Of writing. The first tasks end together, and give no rate.
 _FORECAST_INTERVAL_SECONDS = 60.0
 
 
@@ -23,9 +23,10 @@ class ForecastPrinter:
     """Prints whole lines, since the standard error of a long restore is usually a job's log."""
 
     def __init__(self) -> None:
-        self._next_time = time.monotonic() + FIRST_FORECAST_SECONDS
+        self._next_time = 0.0
 
     def print_forecast(self, forecast: Forecast) -> None:
+        self._next_time = self._next_time or time.monotonic() + FIRST_FORECAST_SECONDS
         if time.monotonic() < self._next_time:
             return
         self._next_time = time.monotonic() + _FORECAST_INTERVAL_SECONDS

@@ -32,23 +32,22 @@ class Forecaster:
         self._state = state
         self._total_entry_count = total_entry_count
         self._report = report
-        self._start_time = time.monotonic()
-        self._start_cost = state.written_cost
+        # The time and cost after the first task. The start-up before that does not recur.
+        self._start: tuple[float, float] | None = None
 
     def add_cost(self, cost: int) -> None:
         """Record a completed task."""
         state = self._state
         state.written_cost += cost
-        if not state.listed_entry_count or state.written_cost == self._start_cost:
+        start_time, start_cost = self._start = self._start or (time.monotonic(), state.written_cost)
+        if not state.listed_entry_count or state.written_cost == start_cost:
             return  # An index of an earlier release has no counts.
         total_cost = state.listed_bytes + state.listed_entry_count * ENTRY_COST
         is_listed = not (state.listing and state.listing.levels)
         if not is_listed and self._total_entry_count:
             total_cost *= max(self._total_entry_count / state.listed_entry_count, 1)
         completed_cost = min(state.written_cost, total_cost)
-        seconds_per_cost = (time.monotonic() - self._start_time) / (
-            state.written_cost - self._start_cost
-        )
+        seconds_per_cost = (time.monotonic() - start_time) / (state.written_cost - start_cost)
         self._report(
             Forecast(
                 state.listed_entry_count,
