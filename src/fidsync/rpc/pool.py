@@ -7,6 +7,7 @@ One rule hedges a call: another node gets a duplicate if the call's node is omit
 the call has taken `_SLOWDOWN_FACTOR` times as long as comparable ones. The first reply counts.
 """
 
+import itertools
 import logging
 import math
 import random
@@ -29,7 +30,13 @@ from fidsync.rpc.cancellation import (
     check_cancellation,
 )
 from fidsync.rpc.client import Client
-from fidsync.rpc.membership import HEARTBEAT_SECONDS, SILENCE_TIMEOUT_SECONDS, Lane, Member
+from fidsync.rpc.membership import (
+    HEARTBEAT_SECONDS,
+    SILENCE_TIMEOUT_SECONDS,
+    Lane,
+    Member,
+    rank_owner,
+)
 from fidsync.rpc.protocol import ReplyT, Request
 
 logger = logging.getLogger(__name__)
@@ -68,6 +75,7 @@ class _Penalty:
 
 @dataclass(eq=False)
 class _Node:
+    name: str
     client: Client  # Of its main process.
     workers: dict[Lane, list[int]] = field(default_factory=dict)
     omission_time: float = math.inf  # Since when the list of members omits it.
@@ -109,16 +117,22 @@ class _Attempt:
 
 
 class ServerPool:
-    """Sends each request to the least busy process of its lane. Thread-safe."""
+    """Sends each request to its owner, or to the least busy process of its lane. Thread-safe."""
 
     def __init__(
         self,
         clients: Mapping[str, Client],
         server_errors: tuple[type[FidsyncError], ...] = (UnreachableError,),
         coordinator_name: str | None = None,
+        caller_index: int | None = None,
     ) -> None:
-        """The main process of `coordinator_name` gets fewer calls, because others wait for it."""
-        self._nodes = {name: _Node(client) for name, client in clients.items()}
+        """The main process of `coordinator_name` gets fewer calls, because others wait for it.
+
+        Each caller sees only its own load. Those with consecutive values of `caller_index` prefer
+        different processes, of which random choices would give some thrice the mean.
+        """
+        self._caller_index = caller_index
+        self._nodes = {name: _Node(name, client) for name, client in clients.items()}
         self._coordinator = clients.get(coordinator_name or "")
         self._server_errors = server_errors
         self._attempts = defaultdict[Client, set[_Attempt]](set)
@@ -140,6 +154,10 @@ class ServerPool:
     def list_clients(self, lane: Lane) -> list[Client]:
         """Return those of the processes that now get the requests of `lane`."""
         return [client for node in self._select_nodes() for client in node.list_clients(lane)]
+
+    def find_owner(self, lane: Lane, key: int) -> Client:
+        """Return the process that now gets the requests of `lane` with this owner `key`."""
+        return _select_owner(self._select_nodes(), lane, key)[1]
 
     def is_slow(self, name: str) -> bool:
         return self._nodes[name].slow_penalty.is_active
@@ -208,16 +226,26 @@ class ServerPool:
             return None
         nodes = nodes[:1] if lane is Lane.CONTROL else nodes
         with self._lock:
-            node, client = min(
-                ((node, client) for node in nodes for client in node.list_clients(lane)),
-                key=lambda pair: (self._count_load(pair[1]), random.random()),
-            )
+            if (key := request.get_owner_key()) is not None:
+                node, client = _select_owner(nodes, lane, key)
+            else:
+                candidates = self._order_processes(nodes, lane)
+                node, client = min(candidates, key=lambda pair: self._count_load(pair[1]))
             attempt = _Attempt(request, lane, node, client, used_nodes | {node})
             self._attempts[client].add(attempt)
             if not self._has_watchdog and len(self._nodes) > 1:
                 self._has_watchdog = True
                 start_restarting_thread("call watchdog", self._run_watchdog)
         return attempt
+
+    def _order_processes(self, nodes: list[_Node], lane: Lane) -> list[tuple[_Node, Client]]:
+        """Return the preferred process first. Consecutive ones are on different nodes."""
+        columns = ([(node, client) for client in node.list_clients(lane)] for node in nodes)
+        pairs = [pair for row in itertools.zip_longest(*columns) for pair in row if pair]
+        if self._caller_index is None:
+            return random.sample(pairs, len(pairs))
+        start = self._caller_index % len(pairs)
+        return pairs[start:] + pairs[:start]
 
     def _count_load(self, client: Client) -> float:
         own_load = min(len(self._nodes) * _COORDINATOR_LOAD_PER_NODE, _MAX_COORDINATOR_LOAD)
@@ -297,6 +325,12 @@ class ServerPool:
             node.slow_penalty.start_period(_SLOW_PENALTY_SECONDS)
             extra = {"address": node.client.address, "seconds": node.slow_penalty.seconds}
             logger.warning("avoiding a slow server", extra=extra)
+
+
+def _select_owner(nodes: list[_Node], lane: Lane, key: int) -> tuple[_Node, Client]:
+    node = max(nodes, key=lambda node: rank_owner(node.name, key))
+    clients = node.list_clients(lane)
+    return node, clients[rank_owner(node.name, key) % len(clients)]
 
 
 def _select_cause(errors: Iterable[FidsyncError]) -> FidsyncError:

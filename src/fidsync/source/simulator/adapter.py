@@ -2,9 +2,12 @@
 
 import contextlib
 import itertools
-from collections.abc import Collection, Sequence
-from typing import cast
+from collections.abc import Collection, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from contextvars import copy_context
+from typing import Any, cast
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
@@ -33,6 +36,8 @@ from fidsync.source_errors import BarrierError
 
 class _Barrier(Barrier, frozen=True):
     decisions: messages.Decisions
+    timeout_seconds: float
+    storage_calls: dict[str, Future[Any]]  # By the name of the snapshot that each creates.
 
 
 class SimulatorStateStore:
@@ -80,7 +85,9 @@ class SimulatorSource:
         self._source_config = get_simulator_config(config)
         self._servers = Servers(config)
         self._metadata_servers = self._servers.metadata_servers
+        self._storage_names = frozenset(self._servers.storage_names.values())
         self._snapshot_barriers: dict[str, Barrier] = {}
+        self._storage_thread = ThreadPoolExecutor(1)
         self.shards: list[Shard] = [
             SimulatorShard(key, self._servers.clients[key]) for key in self._servers.shard_indexes
         ]
@@ -117,34 +124,70 @@ class SimulatorSource:
     def prepare_barrier(self) -> None:
         self._servers.wait_for_restarts()
 
-    def freeze(self, timeout_seconds: float) -> Barrier:
+    def freeze(self, timeout_seconds: float, snapshot_name: str | None = None) -> Barrier:
+        """A storage server freezes and creates its snapshot in one call.
+
+        Unless the barrier stops storage, that call must follow all metadata freezes. A snapshot
+        could otherwise have the name of a checkpoint without its data.
+        """
         self._servers.wait_for_restarts()
         membership = self._servers.check_membership()
         down_names = self._servers.list_down_names()
         generation = self._metadata_servers[0].call(messages.AllocateGeneration())
-        try:
+        barrier = _Barrier(generation, [], {}, timeout_seconds, {}, unavailable_servers=down_names)
+        with self._undo_after_error(barrier):
+            if snapshot_name and self._source_config.barrier_stops_storage:
+                self._start_storage_snapshot(snapshot_name, barrier)
             request = messages.Freeze(generation, timeout_seconds)
-            states = self._servers.call_servers(request, down_names)
+            states = self._servers.call_servers(request, self._storage_names)
             if states[0].membership_version != membership.version:
                 raise BarrierError("the servers of the file system changed during a cut")
-        except FidsyncError:
-            with contextlib.suppress(FidsyncError):
-                self._servers.call_available_servers(messages.Thaw(generation))
-            raise
-        indexes = [state.current_index for state in states[: len(self.shards)]]
+        indexes = [state.current_index for state in states]
         decisions = {key: value for state in states for key, value in state.decisions.items()}
-        return _Barrier(generation, indexes, decisions, unavailable_servers=down_names)
+        return replace(barrier, indexes=indexes, decisions=decisions)
 
     def thaw(self, barrier: Barrier) -> float | None:
-        request = messages.Thaw(barrier.generation)
-        durations = self._servers.call_servers(request, barrier.unavailable_servers)
+        assert isinstance(barrier, _Barrier)
+        wait(barrier.storage_calls.values())
+        omitted = barrier.unavailable_servers if barrier.storage_calls else self._storage_names
+        durations = self._servers.call_servers(messages.Thaw(barrier.generation), omitted)
         return None if None in durations else max(cast(list[float], durations))
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         assert isinstance(barrier, _Barrier)
-        request = messages.CreateSnapshot(name, barrier.generation, barrier.decisions)
-        self._servers.call_servers(request, barrier.unavailable_servers)
+        with self._undo_after_error(barrier):
+            if name not in barrier.storage_calls:
+                self._start_storage_snapshot(name, barrier)
+            request = messages.CreateSnapshot(name, barrier.generation, barrier.decisions)
+            self._servers.call_servers(request, self._storage_names)
+            barrier.storage_calls[name].result()
         self._snapshot_barriers[name] = barrier
+
+    def _start_storage_snapshot(self, name: str, barrier: _Barrier) -> None:
+        request = messages.FreezeAndSnapshot(name, barrier.generation, barrier.timeout_seconds)
+        servers = self._servers.select_storage_servers(barrier.unavailable_servers)
+        barrier.storage_calls[name] = self._storage_thread.submit(
+            copy_context().run, self._servers.execute_short_calls, dict.fromkeys(servers, request)
+        )
+
+    @contextlib.contextmanager
+    def _undo_after_error(self, barrier: _Barrier) -> Iterator[None]:
+        """Thaw the servers that answer. A caller that repeats the cut can reuse the name."""
+        try:
+            yield
+        except FidsyncError:
+            thaw = messages.Thaw(barrier.generation)
+            with contextlib.suppress(FidsyncError):  # A hung storage server must not delay this.
+                self._servers.call_servers(thaw, self._storage_names)
+            wait(barrier.storage_calls.values())
+            names = list(barrier.storage_calls)
+            barrier.storage_calls.clear()
+            with contextlib.suppress(FidsyncError):
+                if names:
+                    self._servers.call_available_servers(thaw)
+                if names and not barrier.indexes:
+                    self.destroy_snapshot(names[0])
+            raise
 
     def list_snapshots(self) -> list[str]:
         names = self._servers.call_available_servers(messages.ListSnapshots())
@@ -183,10 +226,10 @@ class SimulatorSource:
         generations = {
             key: value for key, value in (generations | storage_generations).items() if value
         }
-        replies = self._servers.execute_calls(
-            (server, messages.CheckGeneration(value)) for server, value in generations.items()
+        replies = self._servers.execute_short_calls(
+            {server: messages.CheckGeneration(value) for server, value in generations.items()}
         )
-        rolled_back = set(generations) - set(itertools.compress(generations, replies))
+        rolled_back = {server for server, has_generation in replies.items() if not has_generation}
         fids = self._servers.list_changed_fids(
             snapshot_name,
             {key: value for key, value in storage_generations.items() if key not in rolled_back},
@@ -236,4 +279,5 @@ class SimulatorSource:
                 return None
 
     def close(self) -> None:
+        self._storage_thread.shutdown(wait=False)
         self._servers.close()
