@@ -260,7 +260,9 @@ def run_benchmark(
                     commands = [[*restore, f"--path=/{name}", output / name] for name in names]
                 elif case == "shared":
                     destination = output if periods > 1 else paths[0]
-                    commands = [[*restore, *(f"--path=/{name}" for name in names), destination]] * hosts
+                    commands = [
+                        [*restore, *(f"--path=/{name}" for name in names), destination]
+                    ] * hosts
                 else:
                     commands = [[*restore, "--first", f"/{case}", output]] * hosts
                     paths, file_count = [output / case], JOB_COUNT * FILES_PER_JOB // 10

@@ -34,6 +34,7 @@ from fidsync.source.lustre.properties import (
     read_flags,
 )
 from tests.recovery.model import ACL_755, Model, create_failure
+from tests.recovery.test_failback import isolate_index, run_failback  # noqa: F401
 from tests.recovery.test_properties import destination  # noqa: F401
 from tests.support.cli import start_fidsync
 from tests.support.trees import assert_trees_equal, omit_paths, read_tree
@@ -375,3 +376,11 @@ def test_progress_names_the_time_left(model, run_command, output, monkeypatch):
     add_projects(model)
     monkeypatch.setattr(restore_output, "FIRST_FORECAST_SECONDS", 0)
     assert re.match(r"progress: 0% written, about .* left", run_command("restore", output).stderr)
+
+
+def test_failback_refuses_an_unfinished_tree(model, create_cluster, output, interrupt_second_stage):
+    url = model.repository.store.url
+    cluster = create_cluster(shards=1, storage_nodes=1, senders=0, receivers=0, repository=url)
+    model.repository.promote_backup()
+    with pytest.raises(DestinationError, match="has not finished"):
+        run_failback(cluster, "--from", output)

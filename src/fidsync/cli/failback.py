@@ -45,6 +45,7 @@ from fidsync.failback.tree import BackupTree
 from fidsync.failback.writer import CheckSource, WriterClient, WriterConnection
 from fidsync.files import write_file_atomically
 from fidsync.processes import reduce_garbage_collection
+from fidsync.recovery.destination.interruptions import check_finished
 from fidsync.recovery.destination.marker_file import get_state_directory
 from fidsync.recovery.mirror.procedure import get_default_index_path
 from fidsync.recovery.mirror.shared import resume_mirror
@@ -144,6 +145,8 @@ def run_command(
             b"".join(rule + b"\0" for rule in list_rsync_filters(config.paths.exclude)), nl=False
         )
         return
+    if directory:
+        check_finished(directory)
     repository, report = Repository.open(config.repository), PassReport()
     with ExitStack() as stack:
         source = stack.enter_context(closing(open_source(config)))

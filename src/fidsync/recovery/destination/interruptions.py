@@ -11,6 +11,7 @@ from fidsync.recovery.destination.properties import get_short_path
 from fidsync.recovery.destination.staging import (
     INDEX_NAME,
     NEW_ROOT_NAME,
+    STAGES_NAME,
     UNFINISHED_MODE,
     format_staging_name,
     format_unfinished_xattr,
@@ -57,3 +58,15 @@ def check_ancestors(path: Path) -> None:
         with suppress(OSError):  # It does not exist yet.
             if is_interrupted(bytes(ancestor)):
                 raise DestinationError(f"{ancestor}, which contains {path}, {INTERRUPTION_REASON}")
+
+
+def check_finished(path: Path) -> None:
+    """Refuse a directory that lacks entries, because a restore has yet to write them."""
+    status = path.stat()
+    staging_path = path / format_staging_name(status.st_ino)
+    for name in (INDEX_NAME, STAGES_NAME):
+        with suppress(OSError):
+            if (staging_path / name).lstat().st_uid in (status.st_uid, os.geteuid()):
+                raise DestinationError(
+                    f"the restore to {path} has not finished; wait for it, or repeat that command"
+                )
