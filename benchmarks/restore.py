@@ -254,7 +254,8 @@ def run_benchmark(
                 paths, file_count = [output / name for name in names], count * period_file_count
                 if case == "restic":
                     options["env"] = get_peer_environment(directory)
-                    restic = ["restic", "--quiet", "--no-cache", "--no-lock", "-os3.connections=64"]
+                    restic = ["restic", "--quiet", "--no-lock", "-os3.connections=64"]
+                    restic.append(f"--cache-dir={output}/cache")  # It starts empty.
                     commands = [[*restic, "restore", "latest", "--target", paths[0]]]
                 elif case == "separate":
                     commands = [[*restore, f"--path=/{name}", output / name] for name in names]
