@@ -33,7 +33,6 @@ from fidsync.repository.query.small_runs import SmallRunMerger
 from fidsync.repository.store.base import Store
 
 BATCH_MEMORY_BYTES = 16 << 20
-CACHE_SECONDS = 60  # Most runs are compacted sooner, and are never read again.
 
 # Its lookups in compacted runs bypass that cache, and its sampling queries would only fill it.
 RECEIVER_ROW_CACHE_BYTES = 48 << 20
@@ -68,6 +67,10 @@ class Scanner:
         self.blocks = BlockReader(store)
         self.small_runs = SmallRunMerger(store)
         self.store = store
+        # Small lookups read all tiers at once, which saves about 20 requests in sequence each. It
+        # is off because a lookup then cannot stop at the newest version. Turn it on in a process
+        # that makes a few lookups on S3. See journal/decisions/large-repository.md.
+        self.overlaps_tiers = False
         self._readers = RunCache[RunReader](
             _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
         )
