@@ -67,6 +67,9 @@ The first forecast was 6 minutes for a restore that needed 10 s more, because it
 - Workers read the index, so the next round cannot be planned and committed while one is written.
 - Each process reads the small runs of seven windows one after another, for each table: 1.6 s before its first file.
 - Every listed row passes through the leader, which bounds a shared restore. That bound was not measured.
+  On three busy cores with the store, one run each, 297,000 files took 51.5 s on one host of one core and 39.2 s on two.
 
 restic 0.18.1 with an empty cache and 64 connections restored 198,000 files in 19.5, 22.3 and 21.3 s on three shared cores, alternating with 22.8, 23.8 and 22.6 s.
-Its repository had only those files, and fidsync's 2.4 million. With `--no-cache` it did not finish in a minute.
+Its repository had only those files, and fidsync's 2.4 million. With `--no-cache` it did not finish in about a minute.
+
+8 files of 384 MiB took 21.5 to 22.1 s on those cores. A drill of 95,000 of 1.1 million files took 49 s there, and restored 4,300 per second.
