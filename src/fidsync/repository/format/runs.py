@@ -317,10 +317,12 @@ class RunReader:
             return np.asarray(column.drop_nulls(), np.uint64)
 
     def read_columns(self, groups: Sequence[RowGroup], names: list[str]) -> pl.DataFrame:
-        """Like `read_groups`, for columns that every format has. Their values are not validated."""
+        """Like `read_groups`, for some columns. Their values are not validated."""
         data, schema = self.fetch_groups(groups), self._table.schema
         with translate_decoding_errors(self.run.object_key):
             rows = pl.DataFrame(self._decode_columns(groups, data, names))
+            if rows.width < len(names):  # Older releases wrote fewer columns.
+                return self._table.conform_rows(rows).select(names)
             return rows.cast({name: schema[name] for name in names})
 
     def read_pack_usage(self) -> pl.DataFrame:
