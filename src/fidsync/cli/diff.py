@@ -13,6 +13,7 @@ from fidsync.cli.recovery_options import (
     PathOption,
     RepositoryOption,
     open_repository,
+    show_progress,
 )
 from fidsync.recovery.points.diff import Change, PointComparison
 from fidsync.recovery.points.salvage import call_despite_losses
@@ -43,14 +44,14 @@ def run_command(
         old, new = (
             selector.open_view(repository, manifest, [source_path], warn) for selector in selectors
         )
-        comparison = PointComparison(repository.store, old, new, source_path)
+        comparison = PointComparison(repository.store, old, new, source_path, report_progress)
         return comparison.list_changes(), comparison.inconsistencies | {
             f"point {view.point_id} is damaged, so changes may be missing or wrong"
             for view in (old, new)
             if list_damage(view, ENTRIES, INODES)
         }
 
-    with repository.pin_manifest() as manifest:
+    with repository.pin_manifest() as manifest, show_progress() as report_progress:
         changes, problems = call_despite_losses(repository.catalog, manifest, compare_points)
     if as_json:
         print_json(changes)

@@ -40,6 +40,7 @@ COMMANDS = {
     "Recovery": {
         "points": "List the recovery points.",
         "ls": "List a directory of a recovery point.",
+        "find": "Search the backup for present or deleted files.",
         "diff": "List the changes between two recovery points.",
         "history": "List the versions of a path.",
         "restore": "Copy a recovery point to a directory.",
@@ -51,6 +52,7 @@ COMMANDS = {
     },
     "Repository": {
         "verify": "Check the checksums and the tree structure of the backup.",
+        "usage": "Show which directories, users, projects and holds fill the backup.",
         "hold": "Exempt a recovery point from retention.",
         "release": "Remove a hold.",
         "prune": "Apply the retention policy now.",
@@ -121,6 +123,8 @@ def _declare_global_options(
 def main() -> None:
     # If the parent ignores SIGCHLD, `subprocess` reports the exit code 0 for every child.
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    if sys.argv[1:2] in (["find"], ["usage"]):  # Their threads all submit to the pool of Polars.
+        os.environ.setdefault("POLARS_MAX_THREADS", str(min(len(os.sched_getaffinity(0)), 8)))
     # Tasks already run in parallel, and the libraries' own thread pools would compete with them.
     for variable in ("POLARS_MAX_THREADS", "OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS"):
         os.environ.setdefault(variable, "1")

@@ -12,13 +12,14 @@ import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap, to_series
-from fidsync.changelog.fid import union_bitmaps
+from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.recovery.points.pairing import compare_inodes, have_same_fids, pair_trees
 from fidsync.recovery.points.paths import Paths, find_paths
 from fidsync.recovery.points.point import Omission, PointTree
 from fidsync.recovery.points.rules import match_path
 from fidsync.recovery.points.tree import Inode, Link, PathNotFoundError, iterate_inodes
-from fidsync.repository.format.tables import ENTRIES, INODES
+from fidsync.recovery.progress import ReportProgress, ignore_progress
+from fidsync.recovery.search.changes import find_changed_fids
 from fidsync.repository.query.resolution import lookup_names, normalize_path, split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
@@ -48,7 +49,15 @@ class Change(msgspec.Struct, frozen=True):
 class PointComparison:
     """The changes of the directory `path`, and below it. A renamed directory is one change."""
 
-    def __init__(self, store: Store, old: View, new: View, path: bytes) -> None:
+    def __init__(
+        self,
+        store: Store,
+        old: View,
+        new: View,
+        path: bytes,
+        report_progress: ReportProgress = ignore_progress,
+    ) -> None:
+        self._report_progress = report_progress
         self._store = store
         self._old = old
         self._new = new
@@ -64,7 +73,7 @@ class PointComparison:
             raise PathNotFoundError(f"{escape_text(path)} is not a directory in either point")
         has_same_fids = have_same_fids(new.manifest, old.point_id, old.point.epoch, new.point)
         if has_same_fids and old_root_fid == root_fid:
-            changes = self._compare_by_fid()
+            changes = self._compare_by_fid(root_fid or ROOT_FID)
         else:
             pages = pair_trees(self._store, old, new, old_root_fid, root_fid)
             changes = itertools.chain.from_iterable(map(self._compare_by_path, pages))
@@ -87,9 +96,11 @@ class PointComparison:
         is_excluded = match_path(patterns, change.path, change.is_directory)
         return msgspec.structs.replace(change, is_excluded=True) if is_excluded else change
 
-    def _compare_by_fid(self) -> Iterator[Change]:
+    def _compare_by_fid(self, root_fid: int) -> Iterator[Change]:
         old, new = self._old, self._new
-        fids = _find_changed_fids(*sorted((old, new), key=lambda view: view.point_id))
+        earlier, later = sorted((old, new), key=lambda view: view.point_id)
+        fids = find_changed_fids(earlier, later, root_fid, self._report_progress)
+        self._report_progress("Finding paths", 0, None)
         old_paths, old_inodes = self._read_files(old, fids)
         new_paths, new_inodes = self._read_files(new, fids)
         # The entries of a directory that has entered or left `path` have no changed row.
@@ -174,15 +185,6 @@ def _list_descendants(view: View, parent_fids: BitMap64) -> BitMap64:
         pages = view.list_entries(parent_fids)
         parent_fids = union_bitmaps(to_bitmap(page["fid"]) for page in pages) - fids
         fids |= parent_fids
-    return fids
-
-
-def _find_changed_fids(earlier: View, later: View) -> BitMap64:
-    fids = BitMap64()
-    for rows in later.scan_changes(INODES, earlier.point_id):
-        fids |= to_bitmap(rows["fid"])
-    for rows in later.scan_changes(ENTRIES, earlier.point_id):
-        fids |= to_bitmap(rows["fid"].drop_nulls()) | to_bitmap(earlier.lookup_entries(rows)["fid"])
     return fids
 
 

@@ -1,0 +1,1 @@
+"""Parallel scans of a repository's tables, for `find`, `usage` and `diff --path`."""

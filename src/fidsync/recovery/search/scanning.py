@@ -1,0 +1,237 @@
+"""Reading some columns of a table in key ranges of bounded size, on several threads.
+
+Parquet, Polars and BLAKE3 release the GIL. Threads therefore use all cores, without the start time
+and the memory of worker processes.
+"""
+
+import bisect
+import collections
+import functools
+import heapq
+import itertools
+import os
+import threading
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple, TypeVar
+
+import cachetools
+import polars as pl
+
+from fidsync.recovery.progress import ReportProgress, ignore_progress
+from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids
+from fidsync.repository.format.runs import Bounds, RowGroup, Run
+from fidsync.repository.format.tables import Key, Table
+from fidsync.repository.query.key_ranges import KeyRanges
+from fidsync.repository.query.scanner import BoundsFilter
+from fidsync.repository.query.view import View
+
+PARTITION_ROW_COUNT = 400_000
+END_ID = pl.col("end_point_id")
+NO_END_ID = (1 << 63) - 1  # The `end_point_id` of a key's newest version.
+
+_MAX_THREAD_COUNT = 8  # Bounds the memory: each has one partition.
+_MAX_ROW_BYTES = 256  # A larger row counts as several.
+_FOOTER_BATCH_COUNT = 32
+_GROUP_CACHE_BYTES = 96 << 20
+_MAX_CACHED_READ_GROUP_COUNT = 2
+_SCANNED_ROWS_PER_LOOKUP = 200  # A lookup of one FID costs about as much as decoding these.
+
+T = TypeVar("T")
+ResultT = TypeVar("ResultT")
+
+
+class Partition(NamedTuple):
+    """The row groups that have the rows with `start <= key < end`."""
+
+    table: Table
+    start: Key | None
+    end: Key | None
+    groups: list[tuple[Run, RowGroup]]
+    row_count: int  # Of the groups that no earlier partition has.
+
+
+class TableScanner:
+    """Returns the stored versions up to the point of `view`, with tombstones. Thread-safe."""
+
+    def __init__(self, view: View, report_progress: ReportProgress = ignore_progress) -> None:
+        self.view = view
+        self.report_progress = report_progress
+        # A row group of a small run spans many partitions.
+        self._read_cached_group = cachetools.cached(
+            cachetools.LRUCache[object, pl.DataFrame](_GROUP_CACHE_BYTES, _measure_frame),
+            key=lambda run, group, columns: (run.object_key, group.index, *columns),
+            condition=threading.Condition(),
+        )(lambda run, group, columns: self._read_groups(run, [group], columns))
+
+    def count_rows(self, table: Table, may_match: BoundsFilter = lambda _: True) -> int:
+        """Return the rows of the runs that `may_match`, without reading any."""
+        return sum(run.row_count for run in self.view.list_runs(table) if may_match(run))
+
+    def plan_partitions(
+        self, table: Table, may_match: BoundsFilter = lambda _: True, key_length: int | None = None
+    ) -> Iterator[Partition]:
+        """Rows whose first `key_length` key columns are equal are in the same partition."""
+        start: Key | None = None
+        groups: list[tuple[Run, RowGroup]] = []
+        row_count = weight = 0
+        for run, group in self._merge_groups(table, may_match):
+            key = group.first_row_key[:key_length]
+            if weight >= PARTITION_ROW_COUNT and (start is None or key > start):
+                yield Partition(table, start, key, groups, row_count)
+                groups = [item for item in groups if item[1].last_row_key >= key]
+                start, row_count, weight = key, 0, 0
+            groups.append((run, group))
+            row_count += group.row_count
+            weight += max(group.row_count, group.memory_bytes // _MAX_ROW_BYTES)
+        if groups:
+            yield Partition(table, start, None, groups, row_count)
+
+    def read_partition(self, partition: Partition, columns: Sequence[str]) -> pl.DataFrame:
+        """Return unsorted rows. `columns` has `point_id` and the key columns of the bounds."""
+        table, start, end, groups, _ = partition
+        reads: list[Callable[[], pl.DataFrame]] = []
+        for run, span in _split_spans(groups):
+            if len(span) > _MAX_CACHED_READ_GROUP_COUNT:
+                reads.append(functools.partial(self._read_groups, run, span, columns))
+            else:
+                reads += (functools.partial(self._read_cached_group, run, g, columns) for g in span)
+        frames = self.view.scanner.store.call_concurrently(*reads)
+        rows = pl.concat([table.slice_range(frame, start, end) for frame in frames], rechunk=False)
+        if any(group.max_point_id > self.view.point_id for _, group in groups):
+            return rows.filter(pl.col("point_id") <= self.view.point_id)
+        return rows
+
+    def scan_table(
+        self,
+        step: str,
+        table: Table,
+        columns: Sequence[str],
+        process_rows: Callable[[pl.DataFrame], T],
+        may_match: BoundsFilter = lambda _: True,
+    ) -> Iterator[T]:
+        """Yield the result of `process_rows` for each partition, in key order."""
+
+        def process_partition(partition: Partition) -> tuple[int, T]:
+            return partition.row_count, process_rows(self.read_partition(partition, columns))
+
+        completed_count, total_count = 0, self.count_rows(table, may_match)
+        self.report_progress(step, 0, total_count)
+        partitions = self.plan_partitions(table, may_match)
+        for row_count, result in map_in_threads(process_partition, partitions):
+            self.report_progress(step, completed_count := completed_count + row_count, total_count)
+            yield result
+
+    def read_versions(self, table: Table, fids: Fids, columns: Sequence[str]) -> pl.DataFrame:
+        """Return the unsorted rows whose first key column is one of the distinct `fids`."""
+        partitions = list(self.plan_partitions(table, create_fid_filter(fids), 1))
+        if is_sparse(fids, partitions):
+            return self.view.read_versions(table, KeyRanges.from_fids(table, fids)).select(columns)
+
+        def read_rows(partition: Partition) -> pl.DataFrame:
+            return filter_by_fids(self.read_partition(partition, columns), fids)
+
+        is_worker = threading.current_thread().name.startswith(__name__)
+        frames = (map if is_worker else map_in_threads)(read_rows, partitions)
+        return pl.concat([table.schema.to_frame().select(columns), *frames])
+
+    def _merge_groups(
+        self, table: Table, may_match: BoundsFilter
+    ) -> Iterator[tuple[Run, RowGroup]]:
+        """Yield row groups by first key. Footers are read in batches, shortly before their use."""
+        scanner, tiebreakers = self.view.scanner, itertools.count()
+        runs = collections.deque(
+            sorted(filter(may_match, self.view.list_runs(table)), key=lambda r: r.first_row_key)
+        )
+        heap: list[tuple[Key, int, Run, RowGroup]] = []
+        while runs or heap:
+            if not runs or (heap and heap[0][0] < runs[0].first_row_key):
+                yield heapq.heappop(heap)[2:]
+                continue
+            batch = [runs.popleft() for _ in range(min(len(runs), _FOOTER_BATCH_COUNT))]
+            calls = (functools.partial(scanner.open_run, run) for run in batch)
+            for run, reader in zip(batch, scanner.store.call_concurrently(*calls), strict=True):
+                for group in reader.groups:
+                    if group.min_point_id <= self.view.point_id and may_match(group):
+                        heapq.heappush(heap, (group.first_row_key, next(tiebreakers), run, group))
+
+    def _read_groups(
+        self, run: Run, groups: Sequence[RowGroup], columns: Sequence[str]
+    ) -> pl.DataFrame:
+        return self.view.scanner.open_run(run).read_columns(groups, list(columns)).rechunk()
+
+
+def map_in_threads(function: Callable[[T], ResultT], items: Iterable[T]) -> Iterator[ResultT]:
+    """Like `map`. Only a few results wait for the caller."""
+    thread_count = min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
+    futures: collections.deque[Future[ResultT]] = collections.deque()
+    executor = ThreadPoolExecutor(thread_count, __name__)
+    try:
+        for item in items:
+            futures.append(executor.submit(function, item))
+            if len(futures) > 2 * thread_count:
+                yield futures.popleft().result()
+        while futures:
+            yield futures.popleft().result()
+    finally:
+        executor.shutdown(cancel_futures=True)
+
+
+def create_fid_filter(fids: Fids) -> BoundsFilter:
+    """Select the runs and row groups whose first key column can be one of `fids`."""
+    values = fids.data  # A search of the buffer is much cheaper than a call of NumPy.
+
+    def overlaps_fids(bounds: Bounds) -> bool:
+        index = bisect.bisect_left(values, bounds.first_fid)
+        return index < len(values) and values[index] <= bounds.last_fid
+
+    return overlaps_fids
+
+
+def is_sparse(fids: Fids, partitions: Sequence[Partition]) -> bool:
+    """Return whether lookups of `fids` cost less than reading `partitions`."""
+    row_count = sum(partition.row_count for partition in partitions)
+    return row_count > PARTITION_ROW_COUNT + _SCANNED_ROWS_PER_LOOKUP * len(fids)
+
+
+def filter_by_fids(rows: pl.DataFrame, fids: Fids, column: str | None = None) -> pl.DataFrame:
+    """Return the `rows` whose `column`, by default the first, is one of `fids`."""
+    if not len(fids):
+        return rows.clear()
+    values = rows[column or rows.columns[0]].fill_null(0).to_numpy()
+    return rows.filter(pl.Series(match_fids(values, fids)))
+
+
+def select_fids(column: pl.Series) -> Fids:
+    """Return the distinct values of `column` in order."""
+    return drop_duplicates(column.drop_nulls().sort().to_numpy())
+
+
+def add_end_ids(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
+    """Sort `versions`, and add the ID of the point that has replaced each, or `NO_END_ID`."""
+    has_next = pl.all_horizontal(
+        pl.col(name) == pl.col(name).shift(-1) for name in table.key_columns
+    )
+    end_id = pl.when(has_next).then(pl.col("point_id").shift(-1)).otherwise(NO_END_ID)
+    return versions.sort(*table.key_columns, "point_id").with_columns(end_point_id=end_id)
+
+
+def select_live(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
+    """Return the newest version of each key, unless it is a tombstone."""
+    return add_end_ids(table, versions).filter(END_ID == NO_END_ID, ~pl.col("deleted"))
+
+
+def _split_spans(groups: list[tuple[Run, RowGroup]]) -> Iterator[tuple[Run, list[RowGroup]]]:
+    """Yield the consecutive row groups of each run, which one request can read."""
+    spans: dict[str, list[tuple[Run, list[RowGroup]]]] = {}
+    for run, group in groups:
+        run_spans = spans.setdefault(run.object_key, [])
+        if run_spans and run_spans[-1][1][-1].index + 1 == group.index:
+            run_spans[-1][1].append(group)
+        else:
+            run_spans.append((run, [group]))
+    return itertools.chain.from_iterable(spans.values())
+
+
+def _measure_frame(rows: pl.DataFrame) -> int:
+    return int(rows.estimated_size()) + 16 * rows.height + (16 << 10)  # With the binary views.
