@@ -55,6 +55,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A certificate expires within 30 days.}
 
+      - alert: FidsyncRepositoryFilling
+        expr: max by (job) (fidsync_alert{name="repository_filling"}) == 1
+        labels: {severity: warning}
+        annotations: {summary: The repository is full or at its quota within 14 days. Run `fidsync usage`.}
+
       - alert: FidsyncDegraded
         expr: >-
           max by (job, name)

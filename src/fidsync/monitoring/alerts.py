@@ -9,6 +9,7 @@ from fidsync.config import Config
 from fidsync.control.progress import describe_rollback
 from fidsync.errors import FidsyncError, UnrestorableError
 from fidsync.monitoring.backup import BackupStatus
+from fidsync.monitoring.capacity import estimate_seconds_left
 from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
 from fidsync.monitoring.observer import Observation, SourceObservation
 from fidsync.text import escape_text
@@ -17,6 +18,7 @@ _CAP_WARNING_FRACTION = 0.5
 # The recovery from lost records can end between two polls, so its alert outlasts it.
 _LOSS_ALERT_SECONDS = 3600
 _CERTIFICATE_WARNING_SECONDS = 30 * 86400
+_CAPACITY_WARNING_SECONDS = 14 * 86400
 
 
 def list_alerts(
@@ -50,6 +52,7 @@ def list_alerts(
         *_check_pending_backlog(observation, config.replication.backlog_cap_records),
         *_check_source(observation),
         *(_check_backup(observation.backup) if observation.backup else ()),
+        *_check_capacity(observation, config),
         *_check_nodes(observation),
         *_check_sender_settings(observation),
         *_check_certificates(observation),
@@ -234,6 +237,18 @@ def _check_missing_data(backup: BackupStatus) -> Iterator[Alert]:
 def _format_names(names: list[str], total_count: int) -> str:
     omitted_count = total_count - len(names)
     return ", ".join(names) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
+
+
+def _check_capacity(observation: Observation, config: Config) -> Iterator[Alert]:
+    capacity = observation.backup.capacity if observation.backup else None
+    for limit, seconds in estimate_seconds_left(capacity, config).items():
+        if seconds <= _CAPACITY_WARNING_SECONDS:
+            state = f"reaches {limit} in about {format_duration(seconds)}"
+            yield Alert(
+                AlertName.REPOSITORY_FILLING,
+                f"the repository {state if seconds else f'has reached {limit}'}; "
+                "`fidsync usage` shows what fills it",
+            )
 
 
 def _check_certificates(observation: Observation) -> Iterator[Alert]:

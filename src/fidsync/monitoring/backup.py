@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from fidsync.control.progress import RepositoryProgress, get_progress
 from fidsync.control.state import WalkProgress, summarize_walk
 from fidsync.monitoring.cache import CachedQuery
+from fidsync.monitoring.capacity import Capacity, measure_capacity
 from fidsync.monitoring.inconsistency import find_inconsistency
 from fidsync.monitoring.model import Inconsistency, LinkUsage, PointSummary, Subtree
 from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
@@ -21,7 +22,6 @@ from fidsync.monitoring.usage import measure_link_usage
 from fidsync.protocol.receiver import summarize_manifest
 from fidsync.repository.format.manifest import Manifest, MassDeletion
 from fidsync.repository.format.mass_change import MassChange
-from fidsync.repository.maintenance.ledger import read_pack_data_bytes
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.automatic_holds import (
     list_automatic_labels,
@@ -64,7 +64,7 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     inconsistency: Inconsistency | None = None
     pending: PendingStatus = PendingStatus()
     link_usage: LinkUsage | None = None
-    repository_bytes: int | None = None
+    capacity: Capacity | None = None
 
 
 class GetBackupStatus(CrossSiteRequest[BackupStatus]):
@@ -154,7 +154,7 @@ class BackupObserver:
         self._last_poll: tuple[GetBackupStatus, BackupStatus, float] | None = None
         self._link_usage = self._cache_query(measure_link_usage)
         self._pending_subtrees = self._cache_query(find_pending_subtrees)
-        self._repository_bytes = self._cache_query(_measure_repository)
+        self._capacity = self._cache_query(measure_capacity)
 
     def _cache_query(self, query: Callable[[Repository, Manifest], T]) -> CachedQuery[T]:
         apply_query = functools.partial(query, self._repository)
@@ -214,7 +214,7 @@ class BackupObserver:
         if self._is_leader():
             status = msgspec.structs.replace(
                 status,
-                repository_bytes=self._repository_bytes.get_result(manifest.sequence, deadline),
+                capacity=self._capacity.get_result(manifest.sequence, deadline),
                 link_usage=self._link_usage.get_result(manifest.sequence, deadline),
             )
         return advance_ages(status, measurement_time)
@@ -299,10 +299,3 @@ def _summarize_damage(manifest: Manifest) -> DamageSummary | None:
         affects_newest_point=bool(current_keys),
         lost_point_count=len(manifest.lost_point_ids),
     )
-
-
-def _measure_repository(repository: Repository, manifest: Manifest) -> int | None:
-    """Return the bytes of all packs before compression, and of both copies of each run."""
-    if (pack_bytes := read_pack_data_bytes(repository.store)) is None:
-        return None
-    return pack_bytes + 2 * sum(run.size for run in repository.catalog.list_runs(manifest))

@@ -30,6 +30,10 @@ _STATUS_GAUGES = {
 _RENAMED_STATUS_GAUGES = {
     "pending_file_count": ("pending_files", "Files that are not exact in the last point."),
     "pending_seconds_left": ("pending_time_left_seconds", "Time to copy the pending data."),
+    "repository_seconds_left": (
+        "repository_time_left_seconds",
+        "Estimated time until the repository is full or at its quota.",
+    ),
     "certificate_seconds_left": (
         "certificate_time_left_seconds",
         "Time until the first certificate expires.",

@@ -31,6 +31,7 @@ class AlertName(enum.StrEnum):
     FILES_UNREADABLE = enum.auto()
     SOURCE_INCONSISTENT = enum.auto()
     CERTIFICATE_EXPIRING = enum.auto()
+    REPOSITORY_FILLING = enum.auto()
     FILES_EXCLUDED = enum.auto()
     PAUSED = enum.auto()
 
@@ -139,6 +140,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     pending_seconds_left: float | None
     is_auditing: bool | None
     repository_bytes: int | None
+    repository_seconds_left: float | None  # Until it is full or has reached its quota.
     link_usage: LinkUsage | None
     unreachable_servers: list[str]  # Of the source.
     certificate_seconds_left: float | None

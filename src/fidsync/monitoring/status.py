@@ -4,6 +4,7 @@ from fidsync.config import Config, LustreConfig
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
 from fidsync.monitoring.bottleneck import find_bottleneck, find_starved_receivers
+from fidsync.monitoring.capacity import estimate_seconds_left
 from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
 from fidsync.monitoring.progress import estimate_progress
@@ -39,6 +40,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         bottleneck = None
     else:
         bottleneck = find_starved_receivers(observation, config)
+    capacity = backup.capacity if backup else None
     return Status(
         state=_select_state(observation, alert_names),
         point_id=point_id,
@@ -48,7 +50,8 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         pending_bytes=backup.pending.byte_count if backup else None,
         pending_seconds_left=backup.pending.seconds_left if backup and is_running else None,
         is_auditing=backup.is_auditing if backup else None,
-        repository_bytes=backup.repository_bytes if backup else None,
+        repository_bytes=capacity.repository_bytes if capacity else None,
+        repository_seconds_left=min(estimate_seconds_left(capacity, config).values(), default=None),
         link_usage=backup.link_usage if backup else None,
         unreachable_servers=_list_unreachable_servers(observation, config),
         certificate_seconds_left=min(observation.certificate_seconds_left.values(), default=None),
