@@ -18,7 +18,6 @@ from fidsync.changelog.columns import (
     to_bitmap,
 )
 from fidsync.changelog.fid import ROOT_FID
-from fidsync.recovery.points.paths import is_resolved, resolve_paths
 from fidsync.recovery.points.point import Omission
 from fidsync.recovery.points.tree import PathNotFoundError, is_invalid_entry, reject_entries
 from fidsync.recovery.progress import ReportProgress, ignore_progress
@@ -63,6 +62,7 @@ class Query(NamedTuple):
     uid: int | None = None
     min_size: int | None = None
     min_mtime_ns: int | None = None
+    names: frozenset[bytes] | None = None
 
     def list_inode_conditions(self) -> list[pl.Expr]:
         conditions = []
@@ -77,6 +77,8 @@ class Query(NamedTuple):
         return conditions
 
     def filter_names(self, rows: pl.DataFrame) -> pl.DataFrame:
+        if self.names is not None:
+            rows = rows.filter(rows["name"].is_in(pl.Series(list(self.names)).implode()))
         return self.name.filter_rows(rows) if self.name else rows
 
 
@@ -90,7 +92,7 @@ class PathSample:
     def add_paths(self, reason: str, paths: pl.Series) -> None:
         if len(paths):
             self.counts[reason] += len(paths)
-            self.paths[reason] += paths.head(MAX_NAMED_PATH_COUNT - len(self.paths[reason]))
+            self.paths[reason].extend(paths.head(MAX_NAMED_PATH_COUNT - len(self.paths[reason])))
 
 
 class Search:
@@ -343,10 +345,31 @@ def _match_subtree(paths: pl.Series, root: bytes) -> pl.Series:
 
 
 def _select_absent(view: View, batches: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
-    for batch in batches:
-        for rows in batch.iter_slices(BATCH_ROW_COUNT // 8):
-            steps = resolve_paths(view, paths := rows["path"].to_list())
-            yield rows.filter([not is_resolved(path, steps[path]) for path in paths])
+    for rows in batches:
+        yield rows.remove(rows["path"].is_in(_list_present_paths(view, rows["path"]).implode()))
+
+
+def _list_present_paths(view: View, paths: pl.Series) -> pl.Series:
+    """Return those of `paths` and of their ancestors that exist, with one lookup per level."""
+    names_by_parent: dict[bytes, set[bytes]] = defaultdict(set)
+    for path in paths.to_list():
+        is_new = path != b"/"
+        while is_new and path:
+            path, _, name = path.rpartition(b"/")
+            is_new = path not in names_by_parent
+            names_by_parent[path].add(name)
+    present_paths, level = [b"/"], {ROOT_FID: b""}
+    while keys := [
+        (fid, name, 0) for fid, path in level.items() for name in names_by_parent.pop(path, ())
+    ]:
+        entries = view.lookup_entries(pl.DataFrame(keys, ENTRY_SCHEMA, orient="row"))
+        children = [
+            (fid, level[parent_fid] + b"/" + name)
+            for parent_fid, name, fid in entries[_ENTRY_COLUMNS].iter_rows()
+        ]
+        present_paths += (path for _, path in children)
+        level = {fid: path for fid, path in children if path in names_by_parent}
+    return pl.Series(present_paths)
 
 
 def _batch_rows(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:

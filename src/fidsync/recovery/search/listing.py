@@ -77,7 +77,14 @@ def format_json_objects(rows: pl.DataFrame, is_deleted: bool) -> Iterator[str]:
         yield json.dumps(row)
 
 
-def parse_line(line: bytes) -> ListedPath:
+def parse_text_list(data: bytes, subject: str) -> list[ListedPath]:
+    """Parse a JSON array of objects, or else lines. `subject` names `data` in an error."""
+    if re.match(rb"""\s*\[\s*(\{\s*"|\]\s*\Z)""", data):
+        return _parse_json_list(data, subject)
+    return [_parse_line(line.removesuffix(b"\r")) for line in data.split(b"\n")]
+
+
+def _parse_line(line: bytes) -> ListedPath:
     """Parse a line of `format_lines`. Any other line is a path as it is."""
     point_id = None
     if marks := _MARKS.search(line):
@@ -87,11 +94,7 @@ def parse_line(line: bytes) -> ListedPath:
     return ListedPath(line, point_id or None, bool(point_id))
 
 
-def is_json_list(data: bytes) -> bool:
-    return bool(re.match(rb"""\s*\[\s*(\{\s*"|\]\s*\Z)""", data))
-
-
-def parse_json_list(data: bytes, subject: str) -> list[ListedPath]:
+def _parse_json_list(data: bytes, subject: str) -> list[ListedPath]:
     try:
         items = [
             ListedPath(os.fsencode(item["path"]), item.get("point_id"), item.get("is_deleted"))
