@@ -4,6 +4,7 @@ The walk is depth first and proceeds in rounds. The files of one round are writt
 is listed, so the first file does not wait for the others.
 """
 
+import functools
 import itertools
 import os
 import posixpath
@@ -40,6 +41,7 @@ from fidsync.recovery.points.point import (
 )
 from fidsync.recovery.points.rules import PathRules
 from fidsync.recovery.points.tree import Link, get_directory_fids
+from fidsync.recovery.search.includes import find_searched_directories
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.damage import find_damaged_inodes
@@ -129,6 +131,13 @@ class CopyPlanner:
         self._root = tree.resolve_path(selection.root)
         self._visited_fids = index.select_fids("SELECT fid FROM pending WHERE is_directory")
         self._visited_fids.add(self._root.fid)
+
+    @functools.cached_property
+    def _searched_fids(self) -> BitMap64 | None:
+        root_path, paths, patterns, is_recursive = self._selection
+        if not is_recursive:
+            return None
+        return find_searched_directories(self._tree.view, paths or [root_path], patterns)
 
     def plan_roots(self) -> None:
         root, (root_path, paths, _, is_recursive) = self._root, self._selection
@@ -260,6 +269,8 @@ class CopyPlanner:
             is_matched = self._rules.match_entries(rows)
             self._remove_matched_patterns(rows.filter(is_matched))
             unmatched_fids = get_directory_fids(rows.filter(~is_matched))
+            if unmatched_fids and self._searched_fids is not None:
+                unmatched_fids &= self._searched_fids | ancestor_fids
             matchers = self._rules.find_matchers(unmatched_fids)
             searched_fids = BitMap64(fid for fid in unmatched_fids if matchers[fid].may_match)
             self._listing.optional_fids |= searched_fids

@@ -2,6 +2,7 @@
 
 import dataclasses
 import itertools
+import operator
 import posixpath
 import stat
 from bisect import bisect_left, bisect_right
@@ -27,6 +28,7 @@ from fidsync.recovery.points.selector import PointSelector, parse_command_time
 from fidsync.recovery.points.times import format_time, to_datetime
 from fidsync.recovery.points.tree import Inode, PathNotFoundError, get_directory_fids
 from fidsync.recovery.restore.procedure import Restore
+from fidsync.recovery.search.includes import find_related_fids
 from fidsync.repository.format.catalog import PointMissingError, get_point_ids
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, INODES, Table
@@ -98,7 +100,7 @@ def restore_deleted_files(restore: Restore, time_text: str, destination_path: Pa
                 creating_point_ids=creating_point_ids,
             )
             total.add_report(part.add_missing_entries(destination_path))
-            for path in _collect_ancestors(paths):
+            for path in collect_ancestors(paths):
                 creating_point_ids.setdefault(path, []).append(point_id)
         total.outdated_files += (_get_relative_path(restore, path) for path in outdated_paths)
     restore.set_flags(destination_path, total)
@@ -134,7 +136,7 @@ def _get_relative_path(restore: Restore, path: bytes) -> bytes:
     return posixpath.basename(path) if path == root else posixpath.relpath(path, root)
 
 
-def _collect_ancestors(paths: list[bytes]) -> set[bytes]:
+def collect_ancestors(paths: list[bytes]) -> set[bytes]:
     """Return `paths` and all their ancestors."""
     ancestors = set()
     for path in paths:
@@ -491,9 +493,11 @@ def _find_removals(restore: Restore, view: View, points: list[Point]) -> _Remova
     def get_previous_id(point_id: int) -> int:
         return point_ids[max(point_ids.rank(point_id - 1) - 1, 0)]
 
+    patterns = restore.selection.include_patterns
+    related_fids = find_related_fids(view, paths, patterns, restore.report_progress)
     rows: list[tuple[Any, ...]] = [
         ((parent_fid, name, fid), get_previous_id(end_id), *flags)
-        for page in _scan_removals(view, points, paths)
+        for page in _scan_removals(view, points, paths, related_fids)
         for parent_fid, name, fid, end_id, *flags in page.iter_rows()
     ]
     deleted_fids = BitMap64(key[2] for key, _, is_deleted, *_ in rows if is_deleted)
@@ -568,9 +572,9 @@ def _find_entry_paths(
 
 
 def _scan_removals(
-    view: View, points: list[Point], paths: Sequence[bytes]
+    view: View, points: list[Point], paths: Sequence[bytes], related_fids: BitMap64 | None
 ) -> Iterator[pl.DataFrame]:
-    """Yield the removed entries at or below `paths`.
+    """Yield the removed entries at or below `paths`, or only the names that `related_fids` had.
 
     `end_point_id` removed the entry, and `is_deleted` means that `view` lacks its inode.
     """
@@ -599,6 +603,9 @@ def _scan_removals(
     while directory_fids := directory_fids - visited_fids:
         visited_fids |= directory_fids
         pages, directory_fids = _scan_versions(view, ENTRIES, directory_fids), BitMap64()
+        if related_fids is not None:
+            is_related = is_in_bitmap(related_fids).any().over(ENTRIES.key_columns)
+            pages = map(operator.methodcaller("filter", is_related), pages)
         for removals, fids in map(select_removals, pages):
             directory_fids |= fids
             yield removals
