@@ -72,7 +72,7 @@ from fidsync.cli.restore import _read_path_list
 paths = _read_path_list(pathlib.Path("-"))
 if watchdog.get_watchdog().restart_count == 0:
     watchdog.request_restart()
-print(*paths)
+print(*(item.path for item in paths))
 """
     output = subprocess.check_output([sys.executable, "-c", program], input=b"/a\n/b\n")
     assert output == b"b'/a' b'/b'\n"

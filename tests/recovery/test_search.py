@@ -93,6 +93,7 @@ def test_find_equals_gnu_find(model, run_command, tmp_path, strategy, seed):
     ]
     match_count = 0
     for point_id in (generator.choice(list(trees)[:-1]), max(trees)):
+        # Like "/", the name of this directory is one character that no pattern spells out.
         restore_point(model.repository, root := tmp_path / f"{point_id}", point_id, worker_count=1)
         for _ in range(12):
             path = generator.choice([b"/", generator.choice(sorted(trees[point_id]))])
@@ -101,10 +102,6 @@ def test_find_equals_gnu_find(model, run_command, tmp_path, strategy, seed):
             )
             ours, theirs = ([word for item in chosen for word in item[i]] for i in (0, 1))
             expected = run_gnu_find(root, path, *theirs)
-            if "--name" in ours and ours[ours.index("--name") + 1] in ("*", "[!a]*"):
-                pass
-            elif "--name" in ours:  # The restored root has another name.
-                expected = [item for item in expected if item != b"/"]
             actual = run_find(run_command, path, *ours, "--point", point_id)
             assert actual == sorted(expected), (point_id, path, ours)
             match_count += len(actual)

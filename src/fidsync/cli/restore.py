@@ -30,8 +30,10 @@ from fidsync.patterns import validate_patterns
 from fidsync.recovery.destination.selection import Selection
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.restore.deleted import find_point_range, read_last_root, restore_deleted_files
+from fidsync.recovery.restore.listed import add_listed_paths, needs_merge, select_listed_point
 from fidsync.recovery.restore.procedure import Restore
 from fidsync.recovery.restore.shared import SharedRestore
+from fidsync.recovery.search.listing import ListedPath, parse_text_list
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.query.resolution import normalize_path
 from fidsync.watchdog import read_standard_input
@@ -54,7 +56,7 @@ def run_command(
         typer.Option(
             "--files-from",
             metavar="FILE",
-            help="More paths, one per line or NUL; - is standard input.",
+            help="More paths, one per line or NUL, or the output of `find`; - is standard input.",
         ),
     ] = None,
     patterns: Annotated[
@@ -89,14 +91,15 @@ def run_command(
     """
     paths = tuple(normalize_path(os.fsencode(text)) for text in path_texts or [])
     validate_patterns(patterns := patterns or [])
-    if list_path and deletion_time is not None:
-        raise ConfigurationError("--files-from and --deleted-since cannot be combined")
+    listed = _read_path_list(list_path) if list_path else []
     if len(paths) == 1 and not list_path:
         selection = Selection(paths[0], (), tuple(patterns))
     else:
-        listed_paths = _read_path_list(list_path) if list_path else ()
+        listed_paths = tuple(item.path for item in listed)
         selection = Selection(b"/", paths + listed_paths, tuple(patterns))
     selector = PointSelector(point_id, time_text, allows_pending)
+    if not (adds_listed := listed and (deletion_time is not None or needs_merge(selector, listed))):
+        selector = select_listed_point(selector, listed)
     repository = open_repository(config_path, url)
 
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
@@ -105,7 +108,9 @@ def run_command(
             repository, manifest, WorkerPool(1), selector, selection, report_progress, warn, paths
         )
         shared = SharedRestore(restore, destination, worker_count)
-        if deletion_time is not None:
+        if adds_listed:
+            report = add_listed_paths(shared, listed, deletion_time)
+        elif deletion_time is not None:
             report = shared.add_entries(
                 f"--deleted-since {deletion_time}",
                 lambda attempt: restore_deleted_files(attempt, deletion_time, destination),
@@ -135,7 +140,7 @@ def run_command(
     if as_json:
         print_json(report)
     else:
-        subject = "deleted files" if deletion_time else f"point {report.point_id}"
+        subject = "deleted files" if deletion_time or adds_listed else f"point {report.point_id}"
         omitted = f", omitted: {report.omitted_count:,}" if report.omitted_count else ""
         excluded_count = report.excluded_entry_count + len(report.excluded_files)
         excluded = f", excluded: {excluded_count:,}" if excluded_count else ""
@@ -145,7 +150,7 @@ def run_command(
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
-def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
+def _read_path_list(list_path: Path) -> list[ListedPath]:
     data = read_standard_input() if list_path == Path("-") else list_path.read_bytes()
     if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) and b"\0" in data:
         with suppress(UnicodeError):  # A name can start with these bytes.
@@ -153,14 +158,16 @@ def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
     data = data.removeprefix(codecs.BOM_UTF8)
     # UTF-16 without a BOM and UTF-32 would otherwise give one path per letter, such as "/".
     if data.endswith(b"\0") and not re.search(b"(^|\0)/\0.\0", data, re.DOTALL):
-        lines = data.split(b"\0")
+        items = list(map(ListedPath, data.split(b"\0")))
     elif b"\0" in data:
         raise ConfigurationError(
             f"--files-from {list_path} has NUL bytes that end no path; save it as UTF-8, "
             "and end each path with a newline or each with NUL"
         )
     else:
-        lines = [line.removesuffix(b"\r") for line in data.split(b"\n")]
-    if not any(lines):
+        items = parse_text_list(data, f"--files-from {list_path}")
+    if not (
+        items := [item._replace(path=normalize_path(item.path)) for item in items if item.path]
+    ):
         raise ConfigurationError(f"--files-from {list_path} lists no path")
-    return tuple(map(normalize_path, filter(None, lines)))
+    return items
