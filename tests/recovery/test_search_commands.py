@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from fidsync.cli.main import create_app
-from fidsync.config import RetentionConfig
+from fidsync.config import KEY_FILE_VARIABLE, RetentionConfig
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.points.times import to_datetime
 from fidsync.recovery.points.tree import PathNotFoundError
@@ -20,11 +20,26 @@ from fidsync.recovery.search import includes, scanning
 from fidsync.repository.commits.losses import remove_lost_objects
 from fidsync.repository.format.runs import RunReader
 from fidsync.repository.format.tables import BLOCK_BYTES, ENTRIES, PARENTS
+from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
+from fidsync.sim.replay import trace
 from fidsync.source.lustre.properties import PROPERTIES_XATTR, Properties, encode_properties
 from tests.recovery.model import delete_run
-from tests.recovery.test_search import DAY_NS, START_NS, publish_history, read_json, run_find
+from tests.recovery.test_search import (
+    DAY_NS,
+    START_NS,
+    publish_history,
+    read_json,
+    run_find,
+    run_gnu_find,
+    to_absolute,
+)
+from tests.repository.s3_server import run_s3_server
+from tests.repository.test_format import extract_fixture
+from tests.support.cli import run_fidsync
+from tests.support.traces import write_trace
 from tests.support.trees import read_tree
+from tests.support.waiting import wait_until
 
 SINCE = "--deleted-since", to_datetime(START_NS).isoformat()
 ODD_NAMES = [
@@ -334,3 +349,65 @@ def test_scan_for_include_changes_no_restore(model, run_command, monkeypatch, tm
         assert results[0] == results[1], arguments
         file_count += len(results[0][2])
     assert file_count > 10
+
+
+def test_format_version_1_is_searched_without_a_parent_index(tmp_path):
+    url, expected_trees = tmp_path / "repository", extract_fixture("repository-v1", tmp_path)
+    assert not Repository.open(str(url)).read_manifest().has_parent_index
+    for point_id, tree in expected_trees.items():
+        output = run_fidsync("find", "--repository", url, "--point", point_id, "--json").stdout
+        paths = sorted(os.fsencode(item["path"]) for item in json.loads(output))
+        assert paths == sorted(map(to_absolute, tree))
+    run_fidsync("restore", "--repository", url, root := tmp_path / "restored")
+    rows = json.loads(run_fidsync("usage", "--repository", url, "--json").stdout)["rows"]
+    assert sum_usage(rows) == sum_gnu_find(root)
+
+
+def test_replicated_and_encrypted_repository_on_s3(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv(KEY_FILE_VARIABLE, "")  # Undoes the export by `load_config` afterwards.
+    run_fidsync("init", tmp_path / "etc", "--encrypt")
+    settings = {
+        "encryption": {"key_file": str(tmp_path / "etc/repository.key")},
+        "monitoring": {"repository_quota_bytes": 1},
+    }
+    with run_s3_server(tmp_path / "s3") as environment:
+        for name, value in environment.items():
+            monkeypatch.setenv(name, value)
+        cluster = create_cluster(settings, repository="s3://backup/search", storage_nodes=1)
+        steps = [
+            [trace.Mkdir("a", 0o755), trace.Mkdir("b", 0o755)]
+            + [trace.Create(name, 0o644) for name in ("a/kept", "a/lost", "a/moved")]
+            + [trace.Write(name, 0, 70_000, seed=1) for name in ("a/kept", "a/lost")],
+            [
+                trace.Unlink("a/lost"),
+                trace.Rename("a/moved", "b/moved"),
+                trace.Link("a/kept", "b/link"),
+            ],
+        ]
+        for index, lines in enumerate(steps):
+            cluster.run("sim", "replay", write_trace(tmp_path / f"trace{index}", lines))
+            cluster.run("sync", "--hold", f"step{index}", "--timeout", 60)
+        wait_until(lambda: "repository_filling" in str(cluster.get_status()["alerts"]), 120)
+        cluster.stop()
+
+        cluster.run("restore", root := tmp_path / "restored")
+        assert sorted(cluster.run("find").stdout.encode().split()) == sorted(
+            run_gnu_find(root, b"/")
+        )
+        rows = cluster.run_json("usage")["rows"]
+        assert sum_usage(rows) == sum_gnu_find(root) == (2, 70_000)
+        assert [row["estimated_history_bytes"] for row in rows] == [70_000, 0]
+        (path := tmp_path / "list").write_text(
+            cluster.run("find", "--deleted-since", "1h ago").stdout
+        )
+        cluster.run("restore", "--files-from", path, tmp_path / "found")
+        assert read_files(tmp_path / "found") == {b"a/lost": (root / "a/kept").read_bytes()}
+
+
+def sum_usage(rows):
+    return sum(row["files"] for row in rows), sum(row["bytes"] for row in rows)
+
+
+def sum_gnu_find(root):
+    files = set(run_gnu_find(root, b"/", "-type", "f", output="%i %s"))
+    return len(files), sum(int(item.split()[1]) for item in files)

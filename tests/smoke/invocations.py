@@ -33,6 +33,11 @@ INVOCATIONS = [
         "--delay-seconds 0 --repeats 1",
         "JOB_COUNT = 8",
     ),
+    Invocation(
+        "benchmarks/search.py",
+        "build {} --files 4000 --points 20 --changes 400 --processes 1"
+        " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
+    ),
     Invocation("benchmarks/failover.py", "--files 200"),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation(

@@ -106,8 +106,8 @@ class PointComparison:
         # The entries of a directory that has entered or left `path` have no changed row.
         if self._path != b"/" and (
             moved_fids := (
-                _list_descendants(old, BitMap64(old_inodes.keys() - new_inodes.keys()))
-                | _list_descendants(new, BitMap64(new_inodes.keys() - old_inodes.keys()))
+                _list_descendants(old, _select_directories(old_inodes, new_inodes))
+                | _list_descendants(new, _select_directories(new_inodes, old_inodes))
             )
             - fids
         ):
@@ -177,6 +177,12 @@ def _find_directory(view: View, path: bytes) -> int | None:
         return None
     is_directory = entry.inode is None or stat.S_ISDIR(entry.inode.mode)  # Its row can be lost.
     return entry.fid if is_directory else None
+
+
+def _select_directories(inodes: dict[int, Inode], other_inodes: dict[int, Inode]) -> BitMap64:
+    """Return the directories that only `inodes` has."""
+    fids = inodes.keys() - other_inodes.keys()
+    return BitMap64(fid for fid in fids if stat.S_ISDIR(inodes[fid].mode))
 
 
 def _list_descendants(view: View, parent_fids: BitMap64) -> BitMap64:

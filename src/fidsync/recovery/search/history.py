@@ -92,37 +92,43 @@ class HistoryMeter:
             rows = rows.sort("fid", "offset", "is_patch", "point_id")
             # A large file continues from the previous partition, which had its resets.
             new_resets = rows.filter("resets_file").select("fid", reset_id="point_id")
-            resets = pl.concat([resets.filter(fid=rows["fid"][0]), new_resets]).sort("reset_id")
+            resets = pl.concat([resets.filter(fid=rows["fid"][0]), new_resets])
+            resets = resets.sort("fid", "reset_id")
             yield _select_hidden_rows(rows, resets)
 
 
 def _select_hidden_rows(rows: pl.DataFrame, resets: pl.DataFrame) -> pl.DataFrame:
     point_id, is_patch = pl.col("point_id"), pl.col("is_patch")
-    continues_key = (pl.col("fid", "offset") == pl.col("fid", "offset").shift(1)).fill_null(False)
-    rows = rows.with_columns(continues_key=pl.all_horizontal(continues_key))
-    has_next_version = (pl.col("continues_key") & ~is_patch).shift(-1)
-    # A patch hides as many older bytes as it covers. Their age is known if they have its offset.
-    is_previous_older = pl.col("continues_key") & (point_id.shift(1) < point_id)
-    rows = rows.with_columns(
-        end_point_id=pl.when(has_next_version).then(point_id.shift(-1)).otherwise(NO_END_ID),
-        covered_id=pl.when(is_previous_older).then(point_id.shift(1)),
-    ).sort("point_id")
-    rows = rows.join_asof(
-        resets,
-        left_on="point_id",
-        right_on="reset_id",
-        by="fid",
-        strategy="forward",
-        allow_exact_matches=False,
-        check_sortedness=False,
+    continues_key = pl.all_horizontal(
+        pl.col(name) == pl.col(name).shift(1) for name in CHUNKS.key_columns
     )
-    end_id = pl.min_horizontal(END_ID, "reset_id")
-    replaced = rows.remove("deleted").select("fid", "length", "point_id", end_point_id=end_id)
-    covered = rows.with_columns(pl.col("covered_id").fill_null(point_id.min().over("fid")))
+    next_id = pl.when((continues_key & ~is_patch).shift(-1)).then(point_id.shift(-1))
+    end_id = pl.min_horizontal(next_id, pl.lit(_find_next_resets(rows, resets)))
+    replaced = rows.with_columns(end_point_id=end_id).filter(
+        END_ID != NO_END_ID, ~pl.col("deleted")
+    )
+    replaced = replaced.select("fid", "length", "point_id", "end_point_id")
+    if not rows["is_patch"].any():
+        return replaced
+    # A patch hides as many older bytes as it covers. Their age is known if they have its offset.
+    previous_id = pl.when(continues_key, point_id.shift(1) < point_id).then(point_id.shift(1))
+    covered = rows.with_columns(covered_id=previous_id.fill_null(point_id.min().over("fid")))
     covered = covered.filter(is_patch).select(
         "fid", "length", point_id="covered_id", end_point_id="point_id"
     )
-    return pl.concat([replaced.filter(END_ID != NO_END_ID), covered])
+    return pl.concat([replaced, covered])
+
+
+def _find_next_resets(rows: pl.DataFrame, resets: pl.DataFrame) -> pl.Series:
+    """Return the ID of the first later reset of each row's file, or `NO_END_ID`. Both are sorted."""
+    fids, point_ids = rows["fid"].to_numpy(), rows["point_id"].to_numpy()
+    reset_fids, reset_ids = resets["fid"].to_numpy(), resets["reset_id"].to_numpy()
+    # One integer orders by FID and point ID: the index of the file's first row, and the point ID.
+    factor = max(point_ids.max(), reset_ids.max(initial=0)) + 1
+    reset_keys = fids.searchsorted(reset_fids) * factor + reset_ids
+    indexes = reset_keys.searchsorted(fids.searchsorted(fids) * factor + point_ids, "right")
+    has_reset = np.append(reset_fids, np.uint64(0))[indexes] == fids
+    return pl.Series(np.where(has_reset, np.append(reset_ids, 0)[indexes], NO_END_ID))
 
 
 def _list_ids_of_hold(manifest: Manifest, label: str) -> set[int]:

@@ -158,7 +158,7 @@ class TableScanner:
     def _read_groups(
         self, run: Run, groups: Sequence[RowGroup], columns: Sequence[str]
     ) -> pl.DataFrame:
-        return self.view.scanner.open_run(run).read_columns(groups, list(columns)).rechunk()
+        return self.view.scanner.open_run(run).read_columns(groups, list(columns))
 
 
 def map_in_threads(function: Callable[[T], ResultT], items: Iterable[T]) -> Iterator[ResultT]:

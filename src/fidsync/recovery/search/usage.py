@@ -30,6 +30,7 @@ from fidsync.recovery.search.scanning import (
     Partition,
     TableScanner,
     add_end_ids,
+    filter_by_fids,
     map_in_threads,
     select_fids,
 )
@@ -186,8 +187,8 @@ class _RangeMeter:
 
     def _measure_range(self, versions: pl.DataFrame, row_count: int) -> _RangeUsage:
         inodes = self._summarize_inodes(add_end_ids(INODES, versions))
-        is_pending = pl.col("fid").is_in(pl.Series(self._pending_fids).implode())
-        inodes = inodes.with_columns(is_pending=is_pending)
+        pending_fids = filter_by_fids(inodes.select("fid"), self._pending_fids)["fid"]
+        inodes = inodes.with_columns(is_pending=pl.col("fid").is_in(pending_fids.implode()))
         links = self._read_links(inodes)
         directories = links.filter("is_directory").select("fid", "parent_fid", "name", "is_live")
         # The root has no link if it is that of the file system.
@@ -213,7 +214,7 @@ class _RangeMeter:
             excluded_files=is_excluded,
             excluded_bytes=size * is_excluded,
         )
-        present = present.group_by(keys).agg(pl.all().cast(pl.Int64).sum())
+        present = present.group_by(keys).sum().cast({pl.UInt32: pl.Int64})
         changed = files.filter("has_history").select("fid", *keys)
         history = self._history.measure_files(select_fids(changed["fid"])).join(changed, "fid")
         history = history.group_by(*keys, *_HOLD_COLUMNS).agg(pl.sum("history_bytes"))
@@ -255,18 +256,24 @@ class _RangeMeter:
         return (pl.col("uid") if self._grouping is Grouping.USER else pl.lit(0)).cast(pl.Int64)
 
     def _read_links(self, inodes: pl.DataFrame) -> pl.DataFrame:
-        """Join each live inode with its links, and each deleted one with its last. Sort by FID."""
-        hints = read_hints(self._scanner, inodes["fid"].to_numpy()).sort("fid")
-        fid = pl.col("fid")
-        is_single = fid.ne_missing(fid.shift(1)) & fid.ne_missing(fid.shift(-1))
-        # Most inodes have had one name, so only the others are sorted by name.
-        versions = pl.concat(
-            [
-                hints.filter(is_single).with_columns(end_point_id=pl.lit(NO_END_ID, pl.Int64)),
-                add_end_ids(PARENTS, hints.remove(is_single)),
-            ]
-        ).remove("deleted")
-        links = versions.join(inodes, "fid").sort("fid")
+        """Join each live inode with its links, and each deleted one with its last.
+
+        The links of one FID are adjacent, and sorted by `parent_fid`.
+        """
+        fids = inodes["fid"].to_numpy()
+        hints = read_hints(self._scanner, fids)
+        indexes = fids.searchsorted(hints["fid"].to_numpy())
+        is_single = np.bincount(indexes, minlength=len(fids))[indexes] == 1
+        links = hints.hstack(inodes.drop("fid")[indexes])
+        # Most inodes have had one name, and need no sorting.
+        is_simple = (
+            pl.lit(pl.Series(is_single)) & (pl.col("link_count") > 0) & ~pl.col("is_pending")
+        )
+        others = self._resolve_hints(links.remove(is_simple))
+        return pl.concat([links.filter(is_simple, ~pl.col("deleted")), others])
+
+    def _resolve_hints(self, hints: pl.DataFrame) -> pl.DataFrame:
+        links = add_end_ids(PARENTS, hints).remove("deleted")
         last_links = links.remove("is_live").sort("end_point_id", "point_id", "parent_fid")
         links = links.filter("is_live", END_ID == NO_END_ID)
         # The index has every link. If it has no more than the inode counts, none is stale.
@@ -276,7 +283,7 @@ class _RangeMeter:
             confirmed = doubtful.join(entries, [*ENTRIES.key_columns, "fid"], "semi")
             links = pl.concat([links.remove(is_doubtful), confirmed])
         links = pl.concat([links, last_links.unique("fid", keep="last")])
-        return links.sort("fid", "parent_fid")
+        return links.drop("end_point_id").sort("fid", "parent_fid")
 
 
 def _select_growth_base(points: list[Point]) -> Point | None:
