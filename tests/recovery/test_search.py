@@ -39,6 +39,7 @@ def strategy(request, monkeypatch):
         monkeypatch.setattr(directories, "_MAX_CACHED_COUNT", 4)
         monkeypatch.setattr(directory_tree, "_SLICE_LENGTH", 3)
     if request.param == "lookups":
+        monkeypatch.setattr("fidsync.repository.format.runs.MIN_LOOKUP_BLOCK_RUN_ROWS", 1)
         monkeypatch.setattr(scanning, "_SCANNED_ROWS_PER_LOOKUP", -100)
 
 

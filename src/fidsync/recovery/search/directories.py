@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,11 +13,10 @@ from fidsync.changelog.columns import to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.points.tree import is_invalid_entry, reject_entries
-from fidsync.recovery.search.scanning import TableScanner, add_end_ids, filter_by_fids
+from fidsync.recovery.search.scanning import TableScanner, add_end_ids, filter_by_fids, select_fids
 from fidsync.repository.format.arrays import Fids
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, PARENTS
-from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.links import read_link_hints
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
@@ -50,12 +49,24 @@ def read_hints(scanner: TableScanner, fids: Fids) -> pl.DataFrame:
 
 def read_link_versions(scanner: TableScanner, fids: Fids) -> pl.DataFrame:
     """Return the `entries` rows that have linked to `fids`, with `end_point_id`."""
-    keys = read_hints(scanner, fids).select(ENTRIES.key_columns).unique().sort(ENTRIES.key_columns)
-    versions = ENTRIES.schema.to_frame()
-    if keys.height:
-        versions = scanner.view.read_versions(ENTRIES, KeyRanges.from_entries(keys))
-    versions = add_end_ids(ENTRIES, versions.join(keys, ENTRIES.key_columns, "semi"))
-    return filter_by_fids(versions.remove("deleted"), fids, "fid")
+    return _confirm_hints(scanner, read_hints(scanner, fids))
+
+
+def read_ancestor_versions(
+    scanner: TableScanner, fids: Iterable[int], known_fids: Container[int] = ()
+) -> pl.DataFrame:
+    """Like `read_link_versions`, with all ancestors below `known_fids`, and maybe other FIDs."""
+    frames, visited_fids = [PARENTS.schema.to_frame()], {ROOT_FID}
+    while fids := {fid for fid in fids if fid not in known_fids} - visited_fids:
+        visited_fids |= fids
+        frames.append(read_hints(scanner, np.array(sorted(fids), np.uint64)))
+        fids = frames[-1]["parent_fid"].unique().to_list()
+    return _confirm_hints(scanner, pl.concat(frames))
+
+
+def _confirm_hints(scanner: TableScanner, hints: pl.DataFrame) -> pl.DataFrame:
+    versions = add_end_ids(ENTRIES, scanner.read_entry_versions(hints))
+    return filter_by_fids(versions.remove("deleted"), select_fids(hints["fid"]), "fid")
 
 
 class DirectoryResolver:
@@ -71,17 +82,14 @@ class DirectoryResolver:
         self._directories: dict[int, dict[int, Directory]] = {}  # By point ID and FID.
 
     def load_ancestors(self, fids: list[int]) -> None:
-        """Prepare `resolve_directories` for `fids`, with one query per tree level."""
+        """Prepare `resolve_directories` for `fids`."""
         if len(self._links) + sum(map(len, self._directories.values())) > _MAX_CACHED_COUNT:
             self._links.clear()
             self._directories.clear()
-        while fids := sorted({fid for fid in fids if fid not in self._links} - {ROOT_FID}):
-            links = read_link_versions(self._scanner, np.array(fids, np.uint64))
-            reject_entries(links.filter(is_invalid_entry()), "has an invalid name or FID")
-            self._links |= {fid: [] for fid in fids}
-            for fid, *fields in links.select("fid", *_LinkVersion._fields).iter_rows():
-                self._links[fid].append(_LinkVersion(*fields))
-            fids = links["parent_fid"].to_list()
+        links = read_ancestor_versions(self._scanner, fids, self._links)
+        reject_entries(links.filter(is_invalid_entry()), "has an invalid name or FID")
+        for fid, *fields in links.select("fid", *_LinkVersion._fields).iter_rows():
+            self._links.setdefault(fid, []).append(_LinkVersion(*fields))
 
     def resolve_directories(self, point: Point, fids: list[int]) -> dict[int, Directory]:
         """Return a mapping that has those of the loaded `fids` that the root reaches in `point`."""

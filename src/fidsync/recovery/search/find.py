@@ -28,16 +28,16 @@ from fidsync.recovery.search.scanning import (
     NO_END_ID,
     TableScanner,
     add_end_ids,
+    copy_names,
     create_fid_filter,
     filter_by_fids,
     select_fids,
     select_live,
 )
-from fidsync.recovery.search.subtree import find_subtree, read_path_versions
+from fidsync.recovery.search.subtree import find_subtree, read_path_versions, resolve_paths
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.tables import ENTRIES, INODES, PENDING
-from fidsync.repository.query.links import read_links
-from fidsync.repository.query.resolution import lookup_names, split_path
+from fidsync.repository.query.resolution import split_path
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.text import escape_text, quote_path
@@ -116,9 +116,7 @@ class Search:
 
     def find_entries(self, point: Point) -> Iterator[pl.DataFrame]:
         search = _EpochSearch(self, [point])
-        path, names = self._query.path, split_path(self._query.path)
-        exists = len(lookup_names(search.view, names)) > len(names)
-        if exists:
+        if exists := search.has_path(path := self._query.path):
             yield from search.find_entries()
         search.report_problems()
         if not exists and not self.problems.counts:
@@ -165,11 +163,14 @@ class _EpochSearch:
         self._points = {point.point_id: point for point in points}
         self._scanner = TableScanner(self.view, search._report_progress)
         self._resolver = DirectoryResolver(self._scanner, self._select_unread)
-        self._root_versions = read_path_versions(self.view, query.path)
+        self._root_versions = read_path_versions(self._scanner, query.path)
         self.root_fids = select_fids(self._root_versions["fid"])
         if query.path == b"/":
             self.root_fids = np.array([ROOT_FID], np.uint64)
         self._subtree = find_subtree(self._scanner, self.root_fids)
+
+    def has_path(self, path: bytes) -> bool:
+        return path in resolve_paths(self._scanner, [path])
 
     def find_entries(self) -> Iterator[pl.DataFrame]:
         """Search the last point."""
@@ -224,8 +225,8 @@ class _EpochSearch:
         """Name the entries whose attributes or listings the last point lacks."""
         point, path = self._points[self.view.point_id], self._query.path
         for page in () if point.is_complete else self.view.scan_table(PENDING):
-            fids = to_bitmap(page.filter(length=0)["fid"])
-            links = read_links(self.view, fids)
+            fids = page.filter(length=0)["fid"]
+            links = self._read_links(fids.to_frame()).select(_ENTRY_COLUMNS)
             links = pl.concat([links, _create_root_entry()] if ROOT_FID in fids else [links])
             rows = links.with_columns(point_id=point.point_id, mode=pl.lit(None, pl.UInt32))
             paths = self._add_paths(rows)["path"]
@@ -247,7 +248,7 @@ class _EpochSearch:
 
         def process_rows(rows: pl.DataFrame) -> pl.DataFrame:
             rows = filter_by_fids(rows, subtree.parent_fids) if subtree else rows
-            return select_rows(self._query.filter_names(rows))
+            return copy_names(select_rows(self._query.filter_names(rows)))
 
         if subtree:  # Its root is an entry of a directory that is not scanned, unless that moved.
             is_scanned = pl.col("parent_fid").is_in(pl.Series(subtree.parent_fids).implode())
@@ -345,31 +346,10 @@ def _match_subtree(paths: pl.Series, root: bytes) -> pl.Series:
 
 
 def _select_absent(view: View, batches: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    scanner = TableScanner(view)
     for rows in batches:
-        yield rows.remove(rows["path"].is_in(_list_present_paths(view, rows["path"]).implode()))
-
-
-def _list_present_paths(view: View, paths: pl.Series) -> pl.Series:
-    """Return those of `paths` and of their ancestors that exist, with one lookup per level."""
-    names_by_parent: dict[bytes, set[bytes]] = defaultdict(set)
-    for path in paths.to_list():
-        is_new = path != b"/"
-        while is_new and path:
-            path, _, name = path.rpartition(b"/")
-            is_new = path not in names_by_parent
-            names_by_parent[path].add(name)
-    present_paths, level = [b"/"], {ROOT_FID: b""}
-    while keys := [
-        (fid, name, 0) for fid, path in level.items() for name in names_by_parent.pop(path, ())
-    ]:
-        entries = view.lookup_entries(pl.DataFrame(keys, ENTRY_SCHEMA, orient="row"))
-        children = [
-            (fid, level[parent_fid] + b"/" + name)
-            for parent_fid, name, fid in entries[_ENTRY_COLUMNS].iter_rows()
-        ]
-        present_paths += (path for _, path in children)
-        level = {fid: path for fid, path in children if path in names_by_parent}
-    return pl.Series(present_paths)
+        present_paths = pl.Series(list(resolve_paths(scanner, rows["path"].to_list())))
+        yield rows.remove(rows["path"].is_in(present_paths.implode()))
 
 
 def _batch_rows(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:

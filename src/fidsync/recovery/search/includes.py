@@ -12,7 +12,7 @@ from fidsync.changelog.columns import to_bitmap, to_series
 from fidsync.changelog.fid import ROOT_FID, union_bitmaps
 from fidsync.patterns import parse_pattern
 from fidsync.recovery.progress import ReportProgress, ignore_progress
-from fidsync.recovery.search.directories import read_link_versions
+from fidsync.recovery.search.directories import read_ancestor_versions
 from fidsync.recovery.search.names import select_candidates
 from fidsync.recovery.search.scanning import TableScanner, create_fid_filter, filter_by_fids
 from fidsync.recovery.search.subtree import find_subtree, read_path_versions
@@ -63,10 +63,11 @@ def _find_matches(
     globs = [components[-1] for components in rules]
     roots = BitMap64([ROOT_FID] if b"/" in paths else [])
     roots |= union_bitmaps(
-        to_bitmap(read_path_versions(view, p)["fid"].drop_nulls()) for p in paths
+        to_bitmap(read_path_versions(scanner, p)["fid"].drop_nulls()) for p in paths
     )
-    ancestors = read_link_versions(scanner, to_series(_add_ancestors(scanner, roots)).to_numpy())
-    if select_candidates(ancestors, globs).height:  # All below a root can match.
+    if select_candidates(
+        read_ancestor_versions(scanner, roots), globs
+    ).height:  # All below a root can match.
         return None
     subtree = find_subtree(scanner, to_series(roots).to_numpy())
 
@@ -87,9 +88,4 @@ def _find_matches(
 
 
 def _add_ancestors(scanner: TableScanner, fids: BitMap64) -> BitMap64:
-    all_fids = fids | BitMap64([ROOT_FID])
-    while fids:
-        links = read_link_versions(scanner, to_series(fids).to_numpy())
-        fids = to_bitmap(links["parent_fid"]) - all_fids
-        all_fids |= fids
-    return all_fids
+    return fids | to_bitmap(read_ancestor_versions(scanner, fids)["parent_fid"])

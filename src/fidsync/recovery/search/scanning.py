@@ -6,6 +6,8 @@ and the memory of worker processes.
 
 import bisect
 import collections
+import contextlib
+import dataclasses
 import functools
 import heapq
 import itertools
@@ -16,14 +18,16 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
 
 import cachetools
+import numpy as np
 import polars as pl
 
 from fidsync.recovery.progress import ReportProgress, ignore_progress
-from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids
+from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids, split_by_size
 from fidsync.repository.format.runs import Bounds, RowGroup, Run
-from fidsync.repository.format.tables import Key, Table
+from fidsync.repository.format.tables import ENTRIES, Key, Table
 from fidsync.repository.query.key_ranges import KeyRanges
-from fidsync.repository.query.scanner import BoundsFilter
+from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, Tier
+from fidsync.repository.query.scanner import BoundsFilter, RowFilter
 from fidsync.repository.query.view import View
 
 PARTITION_ROW_COUNT = 400_000
@@ -57,46 +61,39 @@ class TableScanner:
     def __init__(self, view: View, report_progress: ReportProgress = ignore_progress) -> None:
         self.view = view
         self.report_progress = report_progress
-        # A row group of a small run spans many partitions.
-        self._read_cached_group = cachetools.cached(
-            cachetools.LRUCache[object, pl.DataFrame](_GROUP_CACHE_BYTES, _measure_frame),
-            key=lambda run, group, columns: (run.object_key, group.index, *columns),
-            condition=threading.Condition(),
-        )(lambda run, group, columns: self._read_groups(run, [group], columns))
+        self._cached_groups = cachetools.LRUCache[object, pl.DataFrame](
+            _GROUP_CACHE_BYTES, _measure_frame
+        )
+        self._lock = threading.Lock()
+        self._get_tier = functools.cache(lambda table: Tier(view.list_runs(table)))
 
     def count_rows(self, table: Table, may_match: BoundsFilter = lambda _: True) -> int:
         """Return the rows of the runs that `may_match`, without reading any."""
         return sum(run.row_count for run in self.view.list_runs(table) if may_match(run))
 
     def plan_partitions(
-        self, table: Table, may_match: BoundsFilter = lambda _: True, key_length: int | None = None
+        self, table: Table, may_match: BoundsFilter = lambda _: True
     ) -> Iterator[Partition]:
-        """Rows whose first `key_length` key columns are equal are in the same partition."""
+        """All versions of a key are in the same partition."""
         start: Key | None = None
         groups: list[tuple[Run, RowGroup]] = []
         row_count = weight = 0
         for run, group in self._merge_groups(table, may_match):
-            key = group.first_row_key[:key_length]
+            key = group.first_row_key
             if weight >= PARTITION_ROW_COUNT and (start is None or key > start):
                 yield Partition(table, start, key, groups, row_count)
                 groups = [item for item in groups if item[1].last_row_key >= key]
                 start, row_count, weight = key, 0, 0
             groups.append((run, group))
             row_count += group.row_count
-            weight += max(group.row_count, group.memory_bytes // _MAX_ROW_BYTES)
+            weight += _get_weight(group)
         if groups:
             yield Partition(table, start, None, groups, row_count)
 
     def read_partition(self, partition: Partition, columns: Sequence[str]) -> pl.DataFrame:
         """Return unsorted rows. `columns` has `point_id` and the key columns of the bounds."""
         table, start, end, groups, _ = partition
-        reads: list[Callable[[], pl.DataFrame]] = []
-        for run, span in _split_spans(groups):
-            if len(span) > _MAX_CACHED_READ_GROUP_COUNT:
-                reads.append(functools.partial(self._read_groups, run, span, columns))
-            else:
-                reads += (functools.partial(self._read_cached_group, run, g, columns) for g in span)
-        frames = self.view.scanner.store.call_concurrently(*reads)
+        frames = self._read_groups(groups, list(columns))
         rows = pl.concat([table.slice_range(frame, start, end) for frame in frames], rechunk=False)
         if any(group.max_point_id > self.view.point_id for _, group in groups):
             return rows.filter(pl.col("point_id") <= self.view.point_id)
@@ -124,16 +121,57 @@ class TableScanner:
 
     def read_versions(self, table: Table, fids: Fids, columns: Sequence[str]) -> pl.DataFrame:
         """Return the unsorted rows whose first key column is one of the distinct `fids`."""
-        partitions = list(self.plan_partitions(table, create_fid_filter(fids), 1))
-        if is_sparse(fids, partitions):
-            return self.view.read_versions(table, KeyRanges.from_fids(table, fids)).select(columns)
+        return self._read_ranges(table, KeyRanges.from_fids(table, fids), columns)
 
-        def read_rows(partition: Partition) -> pl.DataFrame:
-            return filter_by_fids(self.read_partition(partition, columns), fids)
+    def read_entry_versions(self, keys: pl.DataFrame) -> pl.DataFrame:
+        """Return the unsorted `entries` rows with the `parent_fid` and `name` of one of `keys`."""
+        columns = ENTRIES.key_columns
+        if (keys := keys.select(columns).unique().sort(columns)).is_empty():
+            return ENTRIES.schema.to_frame()
+        return self._read_ranges(
+            ENTRIES,
+            KeyRanges.from_entries(keys),
+            ENTRIES.schema.names(),
+            lambda rows: rows.join(keys, columns, "semi"),
+        )
 
+    def _read_ranges(
+        self,
+        table: Table,
+        ranges: KeyRanges,
+        columns: Sequence[str],
+        filter_rows: RowFilter = lambda rows: rows,
+    ) -> pl.DataFrame:
+        """Search all runs at once, each through its lookup blocks or its row groups."""
+        scanner, fids = self.view.scanner, drop_duplicates(ranges.fids)
+        ranges = dataclasses.replace(ranges, probes=None)  # Loading a filter costs a request.
+        spans = self._get_tier(table).find_runs(ranges) if self.view.list_runs(table) else []
+        block_spans = [item for item in spans if _prefers_blocks(*item)]
+        group_spans = [item for item in spans if not _prefers_blocks(*item)]
+        groups: list[tuple[Run, RowGroup]] = []
+        calls = [functools.partial(scanner.open_run, run) for run, _ in group_spans]
+        for (run, span), reader in zip(
+            group_spans, scanner.store.call_concurrently(*calls), strict=True
+        ):
+            indexes = ranges[span].find_overlapping(reader.first_keys, reader.last_keys)
+            groups += ((run, reader.groups[index]) for index in indexes)
+
+        def read_rows(span: slice) -> pl.DataFrame:
+            rows = pl.concat(self._read_groups(groups[span], list(columns)), rechunk=False)
+            return copy_names(filter_rows(filter_by_fids(rows, fids)))
+
+        weights = np.array([_get_weight(group) for _, group in groups], np.int64)
+        batches = split_by_size(weights, PARTITION_ROW_COUNT)
         is_worker = threading.current_thread().name.startswith(__name__)
-        frames = (map if is_worker else map_in_threads)(read_rows, partitions)
-        return pl.concat([table.schema.to_frame().select(columns), *frames])
+        frames = [
+            table.schema.to_frame().select(columns),
+            *(map if is_worker or len(batches) < 2 else map_in_threads)(read_rows, batches),
+            *(
+                filter_rows(rows.select(columns))
+                for rows in scanner.blocks.search_runs(table, block_spans, ranges)
+            ),
+        ]
+        return pl.concat(frames).filter(pl.col("point_id") <= self.view.point_id)
 
     def _merge_groups(
         self, table: Table, may_match: BoundsFilter
@@ -156,9 +194,34 @@ class TableScanner:
                         heapq.heappush(heap, (group.first_row_key, next(tiebreakers), run, group))
 
     def _read_groups(
-        self, run: Run, groups: Sequence[RowGroup], columns: Sequence[str]
-    ) -> pl.DataFrame:
-        return self.view.scanner.open_run(run).read_columns(groups, list(columns))
+        self, groups: list[tuple[Run, RowGroup]], columns: list[str]
+    ) -> list[pl.DataFrame]:
+        """Return sorted frames. A row group that other partitions probably need is cached."""
+        frames, missing_groups, scanner = [], [], self.view.scanner
+        with self._lock:
+            for run, group in groups:
+                if (
+                    rows := self._cached_groups.get((run.object_key, group.index, *columns))
+                ) is None:
+                    missing_groups.append((run, group))
+                else:
+                    frames.append(rows)
+
+        def fetch_span(run: Run, span: list[RowGroup]) -> bytes:
+            return scanner.open_run(run).fetch_groups(span)
+
+        # The store's threads only wait. Each that decoded would keep its own free memory.
+        spans = list(_split_spans(missing_groups))
+        calls = (functools.partial(fetch_span, *item) for item in spans)
+        for (run, span), data in zip(spans, scanner.store.call_concurrently(*calls), strict=True):
+            frames.append(rows := scanner.open_run(run).decode_columns(span, data, columns))
+            if _is_recent_and_small(run) or len(span) <= _MAX_CACHED_READ_GROUP_COUNT:
+                for group in span:
+                    key = run.object_key, group.index, *columns
+                    head, rows = rows.head(group.row_count), rows.slice(group.row_count)
+                    with self._lock, contextlib.suppress(ValueError):  # It exceeds the cache.
+                        self._cached_groups[key] = head
+        return frames
 
 
 def map_in_threads(function: Callable[[T], ResultT], items: Iterable[T]) -> Iterator[ResultT]:
@@ -207,6 +270,11 @@ def select_fids(column: pl.Series) -> Fids:
     return drop_duplicates(column.drop_nulls().sort().to_numpy())
 
 
+def copy_names(rows: pl.DataFrame) -> pl.DataFrame:
+    """After a filter, `name` still refers to the buffers of all names. A copy releases those."""
+    return rows.with_columns(pl.Series("name", rows["name"].to_arrow())) if "name" in rows else rows
+
+
 def add_end_ids(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
     """Sort `versions`, and add the ID of the point that has replaced each, or `NO_END_ID`."""
     has_next = pl.all_horizontal(
@@ -219,6 +287,21 @@ def add_end_ids(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
 def select_live(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
     """Return the newest version of each key, unless it is a tombstone."""
     return add_end_ids(table, versions).filter(END_ID == NO_END_ID, ~pl.col("deleted"))
+
+
+def _get_weight(group: RowGroup) -> int:
+    return max(group.row_count, group.memory_bytes // _MAX_ROW_BYTES)
+
+
+def _is_recent_and_small(run: Run) -> bool:
+    """Such a run spans all keys, so every partition and every lookup needs it."""
+    return run.level <= LAST_UNSORTED_LEVEL and run.row_count <= PARTITION_ROW_COUNT // 2
+
+
+def _prefers_blocks(run: Run, span: slice) -> bool:
+    has_all_versions = bool(run.block_index and not run.history_fids)
+    is_sparse = run.row_count > _SCANNED_ROWS_PER_LOOKUP * (span.stop - span.start)
+    return has_all_versions and is_sparse and not _is_recent_and_small(run)
 
 
 def _split_spans(groups: list[tuple[Run, RowGroup]]) -> Iterator[tuple[Run, list[RowGroup]]]:

@@ -1,12 +1,14 @@
 """The FIDs below a path, which limit a scan to the row groups of that subtree."""
 
 import stat
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
 import polars as pl
 
-from fidsync.changelog.columns import has_file_type
+from fidsync.changelog.columns import ENTRY_SCHEMA, has_file_type
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.search.scanning import (
     Partition,
@@ -16,11 +18,11 @@ from fidsync.recovery.search.scanning import (
     is_sparse,
     map_in_threads,
     select_fids,
+    select_live,
 )
 from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.resolution import split_path
-from fidsync.repository.query.view import View
 
 MAX_FID_COUNT = 10_000_000  # Bounds the memory.
 MIN_ROW_LIMIT = 2_000_000
@@ -33,13 +35,35 @@ class Subtree(NamedTuple):
     parent_fids: Fids  # Those that have had an entry.
 
 
-def read_path_versions(view: View, path: bytes) -> pl.DataFrame:
+def read_path_versions(scanner: TableScanner, path: bytes) -> pl.DataFrame:
     """Return the versions of each entry that can have been the last component of `path`."""
-    versions, fids = ENTRIES.schema.to_frame(), [ROOT_FID]
+    versions, fids = ENTRIES.schema.to_frame(), pl.Series([ROOT_FID], dtype=pl.UInt64)
     for name in split_path(path):
-        versions = ENTRIES.concat_rows([view.list_versions(ENTRIES, (fid, name)) for fid in fids])
-        fids = select_fids(versions["fid"]).tolist()
+        keys = fids.to_frame("parent_fid").with_columns(name=pl.lit(name))
+        versions = scanner.read_entry_versions(keys)
+        fids = versions["fid"].drop_nulls()
     return versions
+
+
+def resolve_paths(scanner: TableScanner, paths: Iterable[bytes]) -> dict[bytes, int]:
+    """Return the FIDs of those normalized `paths` and ancestors that exist, level by level."""
+    names_by_parent: dict[bytes, set[bytes]] = defaultdict(set)
+    for path in paths:
+        is_new = path != b"/"
+        while is_new and path:
+            path, _, name = path.rpartition(b"/")
+            is_new = path not in names_by_parent
+            names_by_parent[path].add(name)
+    fids, level = {b"/": ROOT_FID}, {ROOT_FID: b""}
+    while keys := [
+        (fid, name, 0) for fid, path in level.items() for name in names_by_parent.pop(path, ())
+    ]:
+        versions = scanner.read_entry_versions(pl.DataFrame(keys, ENTRY_SCHEMA, orient="row"))
+        entries = select_live(ENTRIES, versions).select(ENTRY_SCHEMA.names())
+        children = {level[parent] + b"/" + name: fid for parent, name, fid in entries.iter_rows()}
+        fids |= children
+        level = {fid: path for path, fid in children.items() if path in names_by_parent}
+    return fids
 
 
 def find_subtree(

@@ -18,7 +18,8 @@ import polars as pl
 from fidsync.changelog.columns import has_file_type
 from fidsync.encoding import decode_msgpack
 from fidsync.errors import ConfigurationError
-from fidsync.recovery.points.point import PointTree
+from fidsync.recovery.points.point import OmittedError
+from fidsync.recovery.points.tree import PathNotFoundError
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.recovery.search import scanning
 from fidsync.recovery.search.directories import read_hints
@@ -30,16 +31,18 @@ from fidsync.recovery.search.scanning import (
     Partition,
     TableScanner,
     add_end_ids,
+    copy_names,
     filter_by_fids,
     map_in_threads,
     select_fids,
+    select_live,
 )
-from fidsync.recovery.search.subtree import find_subtree
+from fidsync.recovery.search.subtree import find_subtree, resolve_paths
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.query.view import View
 from fidsync.source.lustre.properties import PROPERTIES_XATTR, decode_properties
-from fidsync.text import escape_text
+from fidsync.text import escape_text, quote_path
 
 GROWTH_INTERVAL_NS = 7 * 86400 * 10**9
 
@@ -97,22 +100,21 @@ def measure_usage(
     report_progress: ReportProgress = ignore_progress,
 ) -> Usage:
     """`points` are all retained points, oldest first, and `view` has the last one."""
-    root = PointTree(view, applies_rules=False, accepts_unread=True).resolve_path(path)
-    if not stat.S_ISDIR(root.get_inode().mode):
-        raise ConfigurationError(f"{escape_text(path)} is not a directory")
     scanner, base = TableScanner(view, report_progress), _select_growth_base(points)
+    root_fid = _resolve_directory(scanner, path)
     history = HistoryMeter(scanner, points)
-    meter = _RangeMeter(scanner, history, root.fid, grouping, base or points[-1])
+    meter = _RangeMeter(scanner, history, root_fid, grouping, base or points[-1])
     top_frames, range_count = [], 0
-    with DirectoryTree(root.fid) as tree, tempfile.TemporaryFile() as file:
+    with DirectoryTree(root_fid) as tree, tempfile.TemporaryFile() as file:
         for _, directories, sums in meter.scan_ranges():
             tree.add_directories(*(directories[name].to_numpy() for name in ("fid", "parent_fid")))
-            top_frames.append(directories.filter(parent_fid=root.fid).remove(fid=root.fid))
+            children = directories.filter(parent_fid=root_fid).remove(fid=root_fid)
+            top_frames.append(copy_names(children))
             pickle.dump(sums, file)
             range_count += 1
         tree.link_directories()
         file.seek(0)
-        top_keys = _create_top_keys(pl.concat(top_frames), root.fid, path)
+        top_keys = _create_top_keys(pl.concat(top_frames), root_fid, path)
         frames = []
         for index in range(range_count):
             report_progress("Adding up directories", index, range_count)
@@ -279,11 +281,23 @@ class _RangeMeter:
         # The index has every link. If it has no more than the inode counts, none is stale.
         is_doubtful = (pl.len().over("fid") > pl.col("link_count")) | pl.col("is_pending")
         if (doubtful := links.filter(is_doubtful)).height:
-            entries = self._scanner.view.lookup_entries(doubtful)
+            entries = select_live(ENTRIES, self._scanner.read_entry_versions(doubtful))
             confirmed = doubtful.join(entries, [*ENTRIES.key_columns, "fid"], "semi")
             links = pl.concat([links.remove(is_doubtful), confirmed])
         links = pl.concat([links, last_links.unique("fid", keep="last")])
         return links.drop("end_point_id").sort("fid", "parent_fid")
+
+
+def _resolve_directory(scanner: TableScanner, path: bytes) -> int:
+    subject, point = quote_path(escape_text(path)), f"point {scanner.view.point_id}"
+    if (fid := resolve_paths(scanner, [path]).get(path)) is None:
+        raise PathNotFoundError(f"{subject} does not exist in {point}")
+    versions = scanner.read_versions(INODES, np.array([fid], np.uint64), _INODE_COLUMNS)
+    if (inodes := select_live(INODES, versions)).is_empty():
+        raise OmittedError(f"{subject} is pending or damaged in {point}")
+    if not stat.S_ISDIR(inodes["mode"][0]):
+        raise ConfigurationError(f"{subject} is not a directory")
+    return fid
 
 
 def _select_growth_base(points: list[Point]) -> Point | None:

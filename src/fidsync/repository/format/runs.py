@@ -318,7 +318,12 @@ class RunReader:
 
     def read_columns(self, groups: Sequence[RowGroup], names: list[str]) -> pl.DataFrame:
         """Like `read_groups`, for some columns. Their values are not validated."""
-        data, schema = self.fetch_groups(groups), self._table.schema
+        return self.decode_columns(groups, self.fetch_groups(groups), names)
+
+    def decode_columns(
+        self, groups: Sequence[RowGroup], data: bytes, names: list[str]
+    ) -> pl.DataFrame:
+        schema = self._table.schema
         with translate_decoding_errors(self.run.object_key):
             rows = pl.DataFrame(self._decode_columns(groups, data, names))
             if rows.width < len(names):  # Older releases wrote fewer columns.
