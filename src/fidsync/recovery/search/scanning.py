@@ -23,7 +23,7 @@ import polars as pl
 
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids, split_by_size
-from fidsync.repository.format.runs import Bounds, RowGroup, Run
+from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
 from fidsync.repository.format.tables import ENTRIES, Key, Table
 from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, Tier
@@ -65,7 +65,6 @@ class TableScanner:
             _GROUP_CACHE_BYTES, _measure_frame
         )
         self._lock = threading.Lock()
-        self._get_tier = functools.cache(lambda table: Tier(view.list_runs(table)))
 
     def count_rows(self, table: Table, may_match: BoundsFilter = lambda _: True) -> int:
         """Return the rows of the runs that `may_match`, without reading any."""
@@ -121,57 +120,82 @@ class TableScanner:
 
     def read_versions(self, table: Table, fids: Fids, columns: Sequence[str]) -> pl.DataFrame:
         """Return the unsorted rows whose first key column is one of the distinct `fids`."""
-        return self._read_ranges(table, KeyRanges.from_fids(table, fids), columns)
+        has_fids = create_fid_filter(fids)
+        runs = list(filter(has_fids, self.view.list_runs(table)))
+        bounds = np.array([(run.first_fid, run.last_fid) for run in runs], np.uint64).reshape(-1, 2)
+        starts, ends = fids.searchsorted(bounds[:, 0]), fids.searchsorted(bounds[:, 1], "right")
+        spans = list(zip(runs, map(slice, starts, ends), strict=True))
+        groups = [
+            (run, group)
+            for run, reader, _ in self._open_scanned_runs(spans)
+            for group in filter(has_fids, reader.groups)
+        ]
+        frames = self._filter_groups(groups, columns, lambda rows: filter_by_fids(rows, fids))
+        if block_spans := [item for item in spans if _prefers_blocks(*item)]:
+            is_searched = np.zeros(len(fids), np.bool_)
+            for _, span in block_spans:
+                is_searched[span] = True
+            ranges = KeyRanges.from_fids(table, fids[is_searched])
+            spans = Tier([run for run, _ in block_spans]).find_runs(ranges)
+            frames += (rows.select(columns) for rows in self._search_blocks(table, spans, ranges))
+        return self._concat_visible(table, columns, frames)
 
     def read_entry_versions(self, keys: pl.DataFrame) -> pl.DataFrame:
         """Return the unsorted `entries` rows with the `parent_fid` and `name` of one of `keys`."""
-        columns = ENTRIES.key_columns
-        if (keys := keys.select(columns).unique().sort(columns)).is_empty():
+        columns, runs = ENTRIES.schema.names(), self.view.list_runs(ENTRIES)
+        keys = keys.select(ENTRIES.key_columns).unique().sort(ENTRIES.key_columns)
+        if keys.is_empty() or not runs:
             return ENTRIES.schema.to_frame()
-        return self._read_ranges(
-            ENTRIES,
-            KeyRanges.from_entries(keys),
-            ENTRIES.schema.names(),
-            lambda rows: rows.join(keys, columns, "semi"),
-        )
 
-    def _read_ranges(
-        self,
-        table: Table,
-        ranges: KeyRanges,
-        columns: Sequence[str],
-        filter_rows: RowFilter = lambda rows: rows,
-    ) -> pl.DataFrame:
-        """Search all runs at once, each through its lookup blocks or its row groups."""
-        scanner, fids = self.view.scanner, drop_duplicates(ranges.fids)
-        ranges = dataclasses.replace(ranges, probes=None)  # Loading a filter costs a request.
-        spans = self._get_tier(table).find_runs(ranges) if self.view.list_runs(table) else []
+        def select_keys(rows: pl.DataFrame) -> pl.DataFrame:
+            return filter_by_fids(rows, ranges.fids).join(keys, ENTRIES.key_columns, "semi")
+
+        spans = Tier(runs).find_runs(ranges := KeyRanges.from_entries(keys))
+        groups = [
+            (run, reader.groups[index])
+            for run, reader, span in self._open_scanned_runs(spans)
+            for index in ranges[span].find_overlapping(reader.first_keys, reader.last_keys)
+        ]
+        frames = self._filter_groups(groups, columns, select_keys)
         block_spans = [item for item in spans if _prefers_blocks(*item)]
-        group_spans = [item for item in spans if not _prefers_blocks(*item)]
-        groups: list[tuple[Run, RowGroup]] = []
-        calls = [functools.partial(scanner.open_run, run) for run, _ in group_spans]
-        for (run, span), reader in zip(
-            group_spans, scanner.store.call_concurrently(*calls), strict=True
-        ):
-            indexes = ranges[span].find_overlapping(reader.first_keys, reader.last_keys)
-            groups += ((run, reader.groups[index]) for index in indexes)
+        frames += map(select_keys, self._search_blocks(ENTRIES, block_spans, ranges))
+        return self._concat_visible(ENTRIES, columns, frames)
 
+    def _open_scanned_runs(
+        self, spans: list[tuple[Run, slice]]
+    ) -> list[tuple[Run, RunReader, slice]]:
+        """Open the runs in which row groups cost less than lookups of their span of keys."""
+        scanner, spans = self.view.scanner, [item for item in spans if not _prefers_blocks(*item)]
+        calls = (functools.partial(scanner.open_run, run) for run, _ in spans)
+        readers = scanner.store.call_concurrently(*calls)
+        return [(run, reader, span) for (run, span), reader in zip(spans, readers, strict=True)]
+
+    def _search_blocks(
+        self, table: Table, spans: list[tuple[Run, slice]], ranges: KeyRanges
+    ) -> Iterator[pl.DataFrame]:
+        """Search all tiers at once. A view searches them in turn, with a request for each."""
+        ranges = dataclasses.replace(ranges, probes=None)  # Loading a filter costs a request too.
+        return self.view.scanner.blocks.search_runs(table, spans, ranges)
+
+    def _filter_groups(
+        self, groups: list[tuple[Run, RowGroup]], columns: Sequence[str], filter_rows: RowFilter
+    ) -> list[pl.DataFrame]:
         def read_rows(span: slice) -> pl.DataFrame:
-            rows = pl.concat(self._read_groups(groups[span], list(columns)), rechunk=False)
-            return copy_names(filter_rows(filter_by_fids(rows, fids)))
+            frames = self._read_groups(groups[span], list(columns))
+            rows = pl.concat(frames, rechunk=False)
+            selected = filter_rows(rows)
+            return copy_names(selected) if 2 * selected.height < rows.height else selected
 
         weights = np.array([_get_weight(group) for _, group in groups], np.int64)
-        batches = split_by_size(weights, PARTITION_ROW_COUNT)
+        spans = split_by_size(weights, PARTITION_ROW_COUNT)
         is_worker = threading.current_thread().name.startswith(__name__)
-        frames = [
-            table.schema.to_frame().select(columns),
-            *(map if is_worker or len(batches) < 2 else map_in_threads)(read_rows, batches),
-            *(
-                filter_rows(rows.select(columns))
-                for rows in scanner.blocks.search_runs(table, block_spans, ranges)
-            ),
-        ]
-        return pl.concat(frames).filter(pl.col("point_id") <= self.view.point_id)
+        return list((map if is_worker or len(spans) < 2 else map_in_threads)(read_rows, spans))
+
+    def _concat_visible(
+        self, table: Table, columns: Sequence[str], frames: list[pl.DataFrame]
+    ) -> pl.DataFrame:
+        rows = pl.concat([table.schema.to_frame().select(columns), *frames])
+        return rows.filter(pl.col("point_id") <= self.view.point_id)
 
     def _merge_groups(
         self, table: Table, may_match: BoundsFilter
