@@ -161,6 +161,12 @@ class Snapshot(Protocol):
     ) -> pl.DataFrame:
         """Return at least those parts of the `RANGE_SCHEMA` rows that are on these servers."""
 
+    def split_by_server(self, fids: BitMap64, part_count: int) -> list[BitMap64]:
+        """Divide `fids` into at most `part_count` similar parts that each need few storage servers.
+
+        Return no part if that would save no calls. The result depends only on the arguments.
+        """
+
     def resolve_migrations(self, fids: BitMap64) -> dict[int, int]:
         """Map the old or new FID of each partly migrated directory in `fids` to its new FID.
 
@@ -231,9 +237,11 @@ class Source(Protocol):
     def prepare_barrier(self) -> None:
         """Do what shortens the next barrier, and fail if it could not hold. Blocks no client."""
 
-    def freeze(self, timeout_seconds: float) -> Barrier:
+    def freeze(self, timeout_seconds: float, snapshot_name: str | None = None) -> Barrier:
         """Block modifications on all shards until `thaw`, or until `timeout_seconds` elapse.
 
+        With `snapshot_name`, which must be unused, a source may begin the `create_snapshot` that
+        follows. If the barrier also stops the storage servers, it does so when that has returned.
         Every metadata server is required. A storage server that is down is omitted, here and in
         the other calls on this cut; the call that first finds it down may fail.
         Raises `BarrierError` if another barrier is active, and fails if `check_servers` would

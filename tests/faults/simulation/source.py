@@ -160,7 +160,7 @@ class MemorySource:
     def prepare_barrier(self):
         pass
 
-    def freeze(self, _timeout_seconds):
+    def freeze(self, _timeout_seconds, _snapshot_name=None):
         self._run_clients(is_before_barrier=True)
         indexes = [len(shard.records) for shard in self.shards]
         return Barrier(0, indexes, unavailable_servers=self.unavailable_servers)
@@ -260,6 +260,10 @@ class MemorySnapshot:
         self._record_idle_reads(fids)
         rows = self._state.rows
         return pl.DataFrame([rows[fid] for fid in fids if fid in rows], INODE_SCHEMA)
+
+    def split_by_server(self, fids, part_count):
+        parts = (BitMap64(list(fids)[index::part_count]) for index in range(part_count))
+        return list(filter(len, parts))
 
     def list_directories(self, fids):
         self._record_idle_reads(fids)

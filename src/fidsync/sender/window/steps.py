@@ -55,6 +55,7 @@ from fidsync.sender.tasks.context import send_lookup
 from fidsync.sender.tasks.inodes import restrict_task
 from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE
 from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, ResultT
+from fidsync.sender.window.partitions import ServerSplitter, regroup_by_server
 
 # The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
 # that a failure loses.
@@ -89,6 +90,7 @@ class Metadata(NamedTuple):
 class InodeHints(NamedTuple):
     template: InodeTask  # Its sets cover the whole window.
     has_lost_inodes: bool  # Any `inodes` row of the base may be outdated.
+    split_by_server: ServerSplitter
 
 
 @dataclasses.dataclass(frozen=True)
@@ -222,6 +224,7 @@ class WindowSteps:
         if hints.has_lost_inodes:
             template = replace(template, damaged_fids=fids - template.created_fids)
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
+        partitions = regroup_by_server(partitions, hints.split_by_server)
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
         seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
         template = replace(template, max_data_seconds=seconds)
