@@ -26,7 +26,7 @@ def test_init_writes_private_keys_and_never_overwrites_them(tmp_path):
 @pytest.mark.parametrize("source_type", ["lustre", "simulator"])
 def test_commented_values_are_the_defaults(tmp_path, source_type):
     text = render_config(source_type, "repository")
-    pattern = r"^# (?!listen_address|webhook_url|key_file|directory)(?=\w+ = )"
+    pattern = r"^# (?!listen_address|webhook_url|key_file|directory|repository_quota)(?=\w+ = )"
     uncommented_text, key_count = re.subn(pattern, "", text, flags=re.MULTILINE)
     (tmp_path / "commented").write_text(text)
     (tmp_path / "uncommented").write_text(uncommented_text)
