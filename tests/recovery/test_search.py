@@ -9,13 +9,18 @@ import subprocess
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from fidsync.recovery.destination.selection import is_within
 from fidsync.recovery.points.times import to_datetime
 from fidsync.recovery.restore.procedure import restore_point
 from fidsync.recovery.search import directories, directory_tree, find, scanning, subtree
+from fidsync.repository.format.manifest import generate_key
+from fidsync.repository.format.runs import RunWriter, read_run
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, PARENTS
+from fidsync.repository.query.scanner import sort_versions
+from fidsync.repository.store.redundancy import put_redundant
 from tests.recovery import model as model_module
-from tests.repository.model import create_maintenance
 
 DAY_NS = 86400 * 10**9
 START_NS = 1_800_000_000 * 10**9
@@ -55,8 +60,24 @@ def publish_history(model, seed, point_count=5):
         point_id = model.publish(START_NS + index * DAY_NS)
         trees[point_id] = {to_absolute(path): fid for path, fid in model.list_paths().items()}
         if index == seed % point_count:
-            create_maintenance(model.repository).reclaim_space()
+            merge_runs(model.repository)
     return trees
+
+
+def merge_runs(repository):
+    """Move all rows to one sorted level, with every version."""
+    manifest = repository.read_manifest()
+    runs, merged_runs = repository.catalog.list_runs(manifest), []
+    for table in (ENTRIES, PARENTS, INODES, CHUNKS):
+        frames = [read_run(repository.store, run) for run in runs if run.table == table.name]
+        (writer := RunWriter(table)).write_rows(sort_versions(table, table.concat_rows(frames)))
+        run, data = writer.finish_run(generate_key(1, f"{table.name}.parquet"))
+        put_redundant(repository.store, run.object_key, data)
+        merged_runs.append(replace(run, epoch=1, level=2))
+    keys, catalog = {run.object_key for run in runs}, repository.catalog
+    repository.chain.commit(
+        lambda base: catalog.add_runs(catalog.remove_runs(base, keys), merged_runs, 1)
+    )
 
 
 def to_absolute(path):
