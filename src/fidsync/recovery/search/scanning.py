@@ -71,7 +71,7 @@ class TableScanner:
         return sum(run.row_count for run in self.view.list_runs(table) if may_match(run))
 
     def plan_partitions(
-        self, table: Table, may_match: BoundsFilter = lambda _: True
+        self, table: Table, may_match: BoundsFilter = lambda _: True, row_limit: int | None = None
     ) -> Iterator[Partition]:
         """All versions of a key are in the same partition."""
         start: Key | None = None
@@ -79,7 +79,7 @@ class TableScanner:
         row_count = weight = 0
         for run, group in self._merge_groups(table, may_match):
             key = group.first_row_key
-            if weight >= PARTITION_ROW_COUNT and (start is None or key > start):
+            if weight >= (row_limit or PARTITION_ROW_COUNT) and (start is None or key > start):
                 yield Partition(table, start, key, groups, row_count)
                 groups = [item for item in groups if item[1].last_row_key >= key]
                 start, row_count, weight = key, 0, 0

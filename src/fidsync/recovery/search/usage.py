@@ -162,7 +162,8 @@ class _RangeMeter:
         self._pending_fids = select_fids(pl.concat([empty, *(p["fid"].unique() for p in pages)]))
 
     def scan_ranges(self) -> Iterator[_RangeUsage]:
-        scanner, length = self._scanner, scanning.PARTITION_ROW_COUNT
+        # A range has rows of three tables in memory.
+        scanner, length = self._scanner, scanning.PARTITION_ROW_COUNT // 2
 
         def measure_partition(partition: Partition) -> _RangeUsage:
             versions = scanner.read_partition(partition, self._columns)
@@ -180,7 +181,8 @@ class _RangeMeter:
             results = map_in_threads(measure_fids, range(0, total_count, length))
         else:
             total_count = scanner.count_rows(INODES)
-            results = map_in_threads(measure_partition, scanner.plan_partitions(INODES))
+            partitions = scanner.plan_partitions(INODES, row_limit=length)
+            results = map_in_threads(measure_partition, partitions)
         completed_count = 0
         for result in results:
             completed_count += result.row_count
