@@ -38,7 +38,19 @@ INVOCATIONS = [
         "build {} --files 4000 --points 20 --changes 400 --processes 1"
         " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
     ),
+    Invocation(
+        "benchmarks/verification.py",
+        "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
+        "--duration 1",
+    ),
     Invocation("benchmarks/failover.py", "--files 200"),
+    Invocation(
+        "benchmarks/large_repository.py",
+        "commands --files 40000000 --delay 0 --repeats 1"
+        " && publish --files 2000000 --read-runs 10 --delay 0 --repeats 1"
+        " && collect --delay 0 --repeats 1",
+        "TREE_FILE_COUNT = 2000; POINT_COUNT = 70; WINDOW_RUN_COUNT = 3; CHANGED_SEGMENT_COUNT = 2",
+    ),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation(
         "benchmarks/overwrites.py",
@@ -82,6 +94,10 @@ INVOCATIONS = [
     ),
     Invocation("benchmarks/encryption.py", "--mebibytes 8 --repeats 1"),
     Invocation("benchmarks/failback_copy.py", "--files 200 --runs 1"),
+    Invocation(
+        "benchmarks/flagged_directories.py",
+        "--files 4000 --directories 2 --changes 400 --cap 50 --outages 1 --rate 100 --duration 1",
+    ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",
@@ -137,6 +153,7 @@ INVOCATIONS = [
         "--senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
     ),
     Invocation("benchmarks/time_table.py", "--help"),  # The rehearsal prints its tables.
+    Invocation("benchmarks/idle_calls.py", "--nodes 2 --duration 1", "SETTLING_SECONDS = 0"),
     Invocation("benchmarks/host_resources.py", "{} --duration 0.1"),
     Invocation("benchmarks/link.py", "--repeats 1", "DURATION_SECONDS = 0.01"),
     Invocation(
