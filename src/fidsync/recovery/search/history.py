@@ -120,7 +120,7 @@ def _select_hidden_rows(rows: pl.DataFrame, resets: pl.DataFrame) -> pl.DataFram
 
 
 def _find_next_resets(rows: pl.DataFrame, resets: pl.DataFrame) -> pl.Series:
-    """Return the ID of the first later reset of each row's file, or `NO_END_ID`. Both are sorted."""
+    """Return the ID of the next reset of the file of each row, or `NO_END_ID`. Both are sorted."""
     fids, point_ids = rows["fid"].to_numpy(), rows["point_id"].to_numpy()
     reset_fids, reset_ids = resets["fid"].to_numpy(), resets["reset_id"].to_numpy()
     # One integer orders by FID and point ID: the index of the file's first row, and the point ID.
