@@ -34,6 +34,11 @@ INVOCATIONS = [
         "JOB_COUNT = 8",
     ),
     Invocation(
+        "benchmarks/search.py",
+        "build {} --files 4000 --points 20 --changes 400 --processes 1"
+        " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
+    ),
+    Invocation(
         "benchmarks/verification.py",
         "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
         "--duration 1",
