@@ -12,6 +12,7 @@ from fidsync.protocol.receiver import EntryKey, Predecessor
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.repository.format.position import Entry
 from fidsync.repository.format.rollback import RollbackProgress
+from fidsync.repository.format.runs import Run
 from fidsync.rpc.protocol import Request
 
 
@@ -63,6 +64,20 @@ class ListTask(Request[ListResult]):
     window: WindowId
     directories: BitMap64
     dangling_fids: BitMap64  # They have no inode, so their entries are omitted.
+
+
+class LinkResult(TaskResult, frozen=True):
+    mislinked_fids: BitMap64 = default_to_empty()  # They have a name that their links omit.
+    miscounted_fids: BitMap64 = default_to_empty()  # They have too many names.
+
+
+class LinkTask(Request[LinkResult]):
+    """Compare the snapshot's links to `fids` with their names once `runs` are added to the base."""
+
+    window: WindowId
+    fids: BitMap64
+    runs: list[Run]
+    ignored_directories: BitMap64  # See `CheckLinks`.
 
 
 class InodeResult(TaskResult, frozen=True):

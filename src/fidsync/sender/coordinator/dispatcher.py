@@ -14,7 +14,7 @@ from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import GetObject, ListKeys, ReduceTask
 from fidsync.protocol.results import TaskResult
-from fidsync.protocol.tasks import ChunkTask, InodeTask, ListTask, ScanResult, ScanTask
+from fidsync.protocol.tasks import ChunkTask, InodeTask, LinkTask, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
 from fidsync.rpc.membership import Lane
@@ -36,6 +36,7 @@ _ACTIVITIES: dict[type, str] = {
     ReduceTask: "updating directories",
     InodeTask: "copying attributes and small files",
     ChunkTask: "copying file data",
+    LinkTask: "checking links",
 }
 
 

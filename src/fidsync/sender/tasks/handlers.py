@@ -10,11 +10,13 @@ from fidsync.protocol.results import TaskResult
 from fidsync.sender.tasks.chunks import copy_chunks
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.inodes import copy_inodes
+from fidsync.sender.tasks.links import check_links
 from fidsync.sender.tasks.log_scan import list_directories, scan_segment
 
 HANDLERS: dict[type, Callable[[TaskContext, Any], TaskResult]] = {
     messages.ScanTask: scan_segment,
     messages.ListTask: list_directories,
+    messages.LinkTask: check_links,
     messages.InodeTask: copy_inodes,
     messages.ChunkTask: copy_chunks,
 }

@@ -83,11 +83,14 @@ def replicate_window(
         walk = replace(walk, start_point_id=None)
     if not walk.pending_fids and walk.pending_directories <= metadata.unlistable_fids:
         walk = replace(walk, is_requested=False)  # `sync --path` must not wait for their repair.
-    suspect_fids = _select_link_suspects(plan, changes, metadata)
     old_mislinked_fids = base.mislinked_fids if base else BitMap64()
-    mislinked_fids = _find_mislinked(steps, snapshot, base, changes, metadata, walk, suspect_fids)
+    links = steps.check_links(
+        _select_link_suspects(steps, changes, metadata, old_mislinked_fids),
+        [*inodes.runs, *metadata.entries.runs],
+        walk.pending_directories & walk.missing_fids,
+    )
     has_patterns = plan.exclude_patterns or changes.included.point_patterns
-    needs_audit = has_patterns and mislinked_fids - old_mislinked_fids
+    needs_audit = has_patterns and links.mislinked_fids - old_mislinked_fids
     next_audited_fid = 0 if needs_audit else changes.audit.next_fid
     # The audit starts after a full walk, whose pending directories keep points partial until then.
     is_auditing = next_audited_fid is not None and not walk.start_point_id
@@ -143,14 +146,14 @@ def replicate_window(
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
         rollback=rollback,
-        miscounted_fids=steps.select_miscounted(suspect_fids, total.runs),
+        miscounted_fids=links.miscounted_fids,
         dangling_entries=_list_dangling_entries(base, metadata),
         dangling_fids=dangling_fids | metadata.dangling_fids,
         dangling_parent_fids=parent_fids | metadata.dangling_parent_fids,
         skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
         next_audited_fid=next_audited_fid,
-        mislinked_fids=mislinked_fids,
+        mislinked_fids=links.mislinked_fids,
         unseen_writes=changes.unseen_writes,
         unread_start_indexes=unread_start_indexes if keeps_records else None,
     )
@@ -255,36 +258,21 @@ def _follow_moved_directories(
     return walk, metadata
 
 
-def _select_link_suspects(plan: Plan, changes: Changes, metadata: Metadata) -> BitMap64:
-    """A shard that has lost transactions can disagree with the others about an inode's names."""
-    fids = changes.miscounted_fids | (metadata.entries.linked_fids - changes.dirty.fids)
-    fids |= metadata.reused_fids
-    if plan.lists_changed_inodes or is_comparing_shard(changes):
-        fids |= metadata.inodes.fids
-    return fids - metadata.inodes.absent_fids
-
-
-def _find_mislinked(
-    steps: WindowSteps,
-    snapshot: Snapshot,
-    base: ResumePosition | None,
-    changes: Changes,
-    metadata: Metadata,
-    walk: Walk,
-    suspect_fids: BitMap64,
+def _select_link_suspects(
+    steps: WindowSteps, changes: Changes, metadata: Metadata, old_mislinked_fids: BitMap64
 ) -> BitMap64:
-    """Windows match `paths.exclude` against an inode's links, but a restore against its entries."""
-    fids = base.mislinked_fids if base else BitMap64()
-    fids = fids | suspect_fids  # Also without patterns, because the first may be added later.
+    """A shard that has lost transactions can disagree with the others about an inode's names.
+
+    Windows match `paths.exclude` against an inode's links, but a restore against its entries.
+    The links are checked without patterns too, because the first may be added later.
+    """
+    fids = metadata.entries.linked_fids - changes.dirty.fids
+    fids |= changes.miscounted_fids | old_mislinked_fids | metadata.reused_fids
+    if steps.plan.lists_changed_inodes or is_comparing_shard(changes):
+        fids |= metadata.inodes.fids
     if steps.plan.exclude_patterns:
         fids |= to_bitmap(steps.lookup_ancestors(changes.audit.fids)["fid"])
-    read_links = functools.partial(read_trusted_links, snapshot, BitMap64())
-    return steps.select_mislinked(
-        fids - metadata.inodes.absent_fids,
-        metadata.entries.runs,
-        read_links,
-        walk.pending_directories & walk.missing_fids,
-    )
+    return fids - metadata.inodes.absent_fids
 
 
 def _list_dangling_entries(base: ResumePosition | None, metadata: Metadata) -> list[Entry]:

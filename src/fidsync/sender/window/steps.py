@@ -13,22 +13,13 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.ancestors import LinkReader
 from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
 from fidsync.changelog.dirty import union_dirty_sets
-from fidsync.changelog.fid import (
-    MAX_FID,
-    slice_fids,
-    take_first_fids,
-    take_spread_fids,
-    union_bitmaps,
-)
+from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids, take_spread_fids
 from fidsync.changelog.indexes import IndexRange
 from fidsync.control.segments import split_range
 from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import (
-    CheckLinkCounts,
-    CheckLinks,
     FidPage,
     InodeSelection,
     Lookup,
@@ -41,6 +32,8 @@ from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.protocol.tasks import (
     InodeResult,
     InodeTask,
+    LinkResult,
+    LinkTask,
     ListResult,
     ListTask,
     ScanResult,
@@ -61,7 +54,6 @@ from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, ResultT
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (2048, 25_000)
-_LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
 _MAX_BUFFERED_SCAN_RESULTS = 256
 # The weights of a smaller window pass through the coordinator, which saves a round of the store.
 _MAX_FORWARDED_RECORD_COUNT = 1_000_000
@@ -181,34 +173,22 @@ class WindowSteps:
         replies = (self.lookup(LookupAncestors(part)) for part in parts)
         return pl.concat([ENTRY_SCHEMA.to_frame(), *map(decode_frame, replies)]).unique()
 
-    def select_miscounted(self, fids: BitMap64, runs: list[Run]) -> BitMap64:
-        """Return the `fids` that have too many names in the point that `runs` create."""
-        runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
-        requests = (
-            CheckLinkCounts(
-                self.plan.point_id, [run for run in runs if run.overlaps_fids(part)], part
-            )
-            for part in self._partition_fids(fids, _LINK_COUNTS_PER_REQUEST)
-        )
-        return union_bitmaps(map(self.lookup, requests))
-
-    def select_mislinked(
-        self, fids: BitMap64, runs: list[Run], read_links: LinkReader, ignored_directories: BitMap64
-    ) -> BitMap64:
-        """Return the `fids` with a name in the point that `runs` create that `read_links` omits."""
+    def check_links(
+        self, fids: BitMap64, runs: list[Run], ignored_directories: BitMap64
+    ) -> LinkResult:
+        """Compare the snapshot's links to `fids` with their names in the point that `runs` create."""
         entry_runs = [run for run in runs if run.table == ENTRIES.name]
-        runs = [run for run in runs if run.table == PARENTS.name]
-        requests = (
-            CheckLinks(
-                self.plan.point_id,
-                [*entry_runs, *(run for run in runs if run.overlaps_fids(part))],
+        runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
+        tasks = (
+            LinkTask(
+                self.window,
                 part,
-                encode_frame(read_links(part)),
+                [*entry_runs, *(run for run in runs if run.overlaps_fids(part))],
                 ignored_directories,
             )
             for part in self._partition_fids(fids, _INODES_PER_TASK)
         )
-        return union_bitmaps(map(self.lookup, requests))
+        return LinkResult().merge_results(result for _, result in self.run_tasks(tasks, 0))
 
     def copy_inodes(
         self,
