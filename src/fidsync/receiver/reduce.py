@@ -19,6 +19,7 @@ from fidsync.protocol.receiver import ReduceResult, ReduceTask
 from fidsync.protocol.results import TaskOutput
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
+from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import Store
 from fidsync.repository.store.redundancy import put_redundant
@@ -76,6 +77,20 @@ def _select_rebuilt_directories(repository: Repository, task: ReduceTask) -> Bit
     )
 
 
+def _select_stored_directories(base: View, directories: BitMap64) -> BitMap64:
+    """Return at least those with entries in `base`.
+
+    The directories of a walk lie between those that it has stored, so the bounds of row groups
+    exclude almost none.
+    """
+    calls = (
+        functools.partial(base.scanner.select_parent_fids, run, directories)
+        for run in base.list_runs(ENTRIES)
+        if run.overlaps_fids(directories)
+    )
+    return union_bitmaps(base.scanner.store.call_concurrently(*calls))
+
+
 def _write_changes(store: Store, output: TaskOutput, frames: list[pl.DataFrame]) -> None:
     if not frames:
         return
@@ -115,9 +130,10 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
     if task.stripes:
         weights = weights.with_columns(pl.col("parent_fid").replace(task.stripes))
     if task.listed_directories:
-        weights = weights.sort(WEIGHTS.key_columns)
         base = repository.open_plan_view(task.window.plan_id)
-        for page in base.list_entries(task.listed_directories, task.start, task.end):
+        directories = _select_stored_directories(base, task.listed_directories)
+        weights = weights.sort(WEIGHTS.key_columns) if directories else weights
+        for page in base.list_entries(directories, task.start, task.end):
             page_end = (page["parent_fid"][-1], page["name"][-1] + b"\0")
             removals = page.select(*ENTRY_SCHEMA, weight=pl.lit(-1, pl.Int32))
             yield pl.concat([WEIGHTS.slice_range(weights, None, page_end), removals])

@@ -24,7 +24,7 @@ from pyroaring import BitMap64
 
 from fidsync.encoding import decode_json, decode_msgpack, encode_json, encode_msgpack
 from fidsync.errors import CorruptDataError
-from fidsync.repository.format.arrays import Fids, split_by_size
+from fidsync.repository.format.arrays import Fids, drop_duplicates, split_by_size
 from fidsync.repository.format.history import omit_history
 from fidsync.repository.format.lookup_blocks import BlockWriter
 from fidsync.repository.format.search_keys import encode_row_keys
@@ -39,6 +39,7 @@ MAX_FID_SET_BYTES = 512
 MIN_LOOKUP_BLOCK_RUN_ROWS = 16_384  # A smaller run is decoded and cached whole.
 
 _ROW_GROUPS_FIELD = b"fidsync.row_groups"
+_PARENT_FIDS_FIELD = b"fidsync.parent_fids"  # Optional. A `Section` of a run of `entries`.
 _PACK_USAGE_FIELD = b"fidsync.pack_usage"  # Format 1.
 _PACK_USAGE_SCHEMA = pl.Schema(
     {"pack_key": pl.String, "pack_data_bytes": pl.Int64, "live_bytes": pl.Int64}
@@ -141,6 +142,7 @@ class RunWriter:
         self._pack_usage: list[pl.DataFrame] = []
         self._fids: BitMap64 | None = BitMap64()
         self._history_fids: list[Fids] = []
+        self._parent_fids: list[Fids] = []
         self._blocks = BlockWriter(table) if adds_lookup_blocks else None
         encodings: dict[str, Any] = {
             name: "DELTA_BINARY_PACKED" if dtype.is_integer() else "DELTA_BYTE_ARRAY"
@@ -193,17 +195,24 @@ class RunWriter:
         self.row_count += rows.height
         if self._fids is not None:
             self._fids = _extend_fid_set(self._fids, rows.to_series(0).to_numpy())
+        if self._table is ENTRIES:
+            self._parent_fids.append(drop_duplicates(rows.to_series(0).to_numpy()))
         if self._table is CHUNKS and not rows["deleted"].all():
             self._pack_usage.append(_measure_pack_usage(rows))
 
     def finish_run(self, key: str) -> tuple[Run, bytes]:
         groups_end = self._buffer.tell()
-        fields = {_ROW_GROUPS_FIELD: encode_json(self._groups)}
+        fields, parent_fids = {_ROW_GROUPS_FIELD: encode_json(self._groups)}, b""
+        if self._parent_fids and self._fids is None:
+            parent_fids = _encode_fids(np.concat(self._parent_fids))
+            section = Section(groups_end, len(parent_fids), compute_checksum(parent_fids))
+            fields[_PARENT_FIDS_FIELD] = encode_json(section)
         self._writer.add_key_value_metadata(cast(Any, fields))
         self._writer.close()
         # Nothing in a Parquet file refers to the footer's offset, so sections can precede it.
         footer = bytes(self._buffer.getbuffer()[groups_end:])
         self._buffer.seek(groups_end)
+        self._buffer.write(parent_fids)
         pack_key_range = pack_usage = block_index = key_filter = history_fids = None
         if self._pack_usage:
             usage, *others = self._pack_usage
@@ -323,6 +332,17 @@ class RunReader:
             rows = pl.DataFrame(self._decode_columns(groups, data, names))
             return rows.cast({name: schema[name] for name in names})
 
+    def read_parent_fids(self) -> Fids | None:
+        """Return the sorted directories of a run of `entries`, or None if it does not list them."""
+        key = self.run.object_key
+        if not (field := (self._metadata.metadata or {}).get(_PARENT_FIDS_FIELD)):
+            return None
+        section = decode_json(field, Section, f"footer of run {key}")
+        [data] = read_sections(self._store, [(key, section)])
+        with translate_decoding_errors(key):
+            content = zstandard.ZstdDecompressor().decompressobj().decompress(data)
+            return np.frombuffer(content, "<u8").cumsum()
+
     def read_pack_usage(self) -> pl.DataFrame:
         if self.run.pack_usage:
             return read_pack_usage(self._store, self.run)
@@ -402,6 +422,10 @@ def sum_pack_usage(frames: list[pl.DataFrame]) -> pl.DataFrame:
 @functools.cache
 def _get_arrow_schema(table: Table) -> pa.Schema:
     return table.schema.to_frame().to_arrow().schema
+
+
+def _encode_fids(fids: Fids) -> bytes:
+    return zstandard.compress(np.diff(fids, prepend=np.uint64(0)).astype("<u8").tobytes(), 1)
 
 
 def _extend_fid_set(fid_set: BitMap64, fids: NDArray[np.uint64]) -> BitMap64 | None:

@@ -176,7 +176,7 @@ class WindowSteps:
     def check_links(
         self, fids: BitMap64, runs: list[Run], ignored_directories: BitMap64
     ) -> LinkResult:
-        """Compare the snapshot's links to `fids` with their names in the point that `runs` create."""
+        """Compare the links to `fids` with their names in the point that `runs` create."""
         entry_runs = [run for run in runs if run.table == ENTRIES.name]
         runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
         tasks = (
