@@ -121,6 +121,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     has_skipped_files: bool  # In the base.
     max_data_seconds: float  # Further small files are reported as spans.
     rollback: RollbackProgress | None = None  # Before this window.
+    expects_new_files: bool = False  # The base presumably lacks all `fids`.
 
     def add_unverified_fids(self, fids: BitMap64) -> "InodeTask":
         return replace(

@@ -63,6 +63,11 @@ class Walk(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     visited_bytes: int = 0  # Of the data that the walk has sent or made pending.
 
     @property
+    def is_initial(self) -> bool:
+        """Whether it began on an empty repository, and no other full walk has replaced it."""
+        return self.start_point_id == 1
+
+    @property
     def has_missing_subtree(self) -> bool:
         """Whether it has yet to reach files that the backup lacks, outside a full walk."""
         return not self.start_point_id and self.missing_fids.intersect(self.subtree_fids)

@@ -121,6 +121,9 @@ def _store_inodes(
     if task.requested_fids:  # A released file cannot be verified, so it would lose its data.
         fids = task.requested_fids & select_fids(inodes, IS_FILE & pl.col("skip_reason").is_null())
         task = task.add_unverified_fids(fids)
+    if task.expects_new_files:  # Small ones are then sent without a lookup.
+        fids = select_fids(inodes, ~IS_DIRECTORY & pl.col("skip_reason").is_null())
+        task = replace(task, written_fids=task.written_fids | (fids - task.excluded_fids))
 
     lookup_fids = select_lookup_fids(task, inodes)
     optional_fids = task.fids - task.created_fids - lookup_fids
