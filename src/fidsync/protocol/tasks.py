@@ -56,6 +56,7 @@ class ListResult(WeightsResult, frozen=True):
     dangling_entries: list[Entry] = []  # Some of those that were omitted.
     dangling_parent_fids: BitMap64 = default_to_empty()  # The directories of all omitted entries.
     unlistable_fids: BitMap64 = default_to_empty()  # If there is one, the result has no entries.
+    suspect_fids: BitMap64 = default_to_empty()  # See `ListTask.checks_links`.
 
 
 class ListTask(Request[ListResult]):
@@ -64,6 +65,7 @@ class ListTask(Request[ListResult]):
     window: WindowId
     directories: BitMap64
     dangling_fids: BitMap64  # They have no inode, so their entries are omitted.
+    checks_links: bool = False  # Report the children whose links do not confirm their entries.
 
 
 class LinkResult(TaskResult, frozen=True):

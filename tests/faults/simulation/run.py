@@ -35,6 +35,8 @@ THRESHOLDS = {
     "fidsync.sender.window.pending._SPAN_COST_BYTES": 512 << 10,
     "fidsync.sender.window.pending._SMALL_FILE_SPAN_COST_BYTES": 512 << 10,
     "fidsync.sender.window.steps._INODES_PER_TASK": (8, 8),
+    "fidsync.sender.reconciliation.pipeline._INODES_PER_TASK": (2, 3, 4),
+    "fidsync.sender.reconciliation.pipeline._DIRECTORIES_PER_TASK": (1, 2),
     "fidsync.sender.coordinator.sync_requests._POLL_SECONDS": 0,
     "fidsync.repository.maintenance.levels.FANOUT": 2,
     "fidsync.repository.format.catalog.POINTS_PER_PAGE": 4,

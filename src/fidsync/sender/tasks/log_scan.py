@@ -1,5 +1,7 @@
 """The tasks that produce entry weights: from log records, and from directory listings."""
 
+from collections.abc import Iterable, Iterator
+
 import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
@@ -16,6 +18,7 @@ from fidsync.protocol.tasks import ListResult, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.position import MAX_DANGLING_ENTRY_COUNT, Entry
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
+from fidsync.sender.tasks.links import select_suspects
 from fidsync.source.interface import Shard
 from fidsync.source_errors import SnapshotMissingError, UnknownServerError, UnreadableFileError
 
@@ -76,22 +79,23 @@ def list_directories(context: TaskContext, task: ListTask) -> ListResult:
 
 def _write_entries(context: TaskContext, task: ListTask) -> ListResult:
     sample_keys = []
-    child_fids, dangling_parent_fids = BitMap64(), BitMap64()
+    child_fids, suspect_fids, dangling_parent_fids = BitMap64(), BitMap64(), BitMap64()
     dangling_entries: list[Entry] = []
-    pages = []
-    for page in context.snapshot.list_directories(task.directories):
+    for entries in _combine_pages(context.snapshot.list_directories(task.directories)):
         if task.dangling_fids:
-            is_dangling = is_in_bitmap(task.dangling_fids)
+            dangling = entries.filter(is_dangling := is_in_bitmap(task.dangling_fids))
             free_count = MAX_DANGLING_ENTRY_COUNT - len(dangling_entries)
-            dangling_entries += page.filter(is_dangling)[:free_count, ENTRY_SCHEMA.names()].rows()
-            dangling_parent_fids |= to_bitmap(page.filter(is_dangling)["parent_fid"])
-            page = page.remove(is_dangling)
-        child_fids |= to_bitmap(page["fid"])
-        pages.append(page.with_columns(weight=pl.lit(1, pl.Int32)))
-        if sum(map(len, pages)) >= _MAX_BUFFERED_ROWS:
-            sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
-            pages.clear()
-    sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
+            dangling_entries += dangling[:free_count, ENTRY_SCHEMA.names()].rows()
+            dangling_parent_fids |= to_bitmap(dangling["parent_fid"])
+            entries = entries.remove(is_dangling)
+        fids = to_bitmap(entries["fid"])
+        child_fids |= fids
+        weights = entries.with_columns(weight=pl.lit(1, pl.Int32))
+        storage = context.start_call(context.write_rows, WEIGHTS, weights)
+        if task.checks_links:
+            suspect_fids |= select_suspects(context.snapshot, entries, fids)
+        sample_keys += _sample_keys(weights)
+        storage.result()
     return ListResult(
         runs=context.runs,
         stats=context.stats,
@@ -99,7 +103,19 @@ def _write_entries(context: TaskContext, task: ListTask) -> ListResult:
         child_fids=child_fids,
         dangling_entries=dangling_entries,
         dangling_parent_fids=dangling_parent_fids,
+        suspect_fids=suspect_fids,
     )
+
+
+def _combine_pages(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    batch = []
+    for page in pages:
+        batch.append(page)
+        if sum(map(len, batch)) >= _MAX_BUFFERED_ROWS:
+            yield pl.concat(batch)
+            batch = []
+    if batch:
+        yield pl.concat(batch)
 
 
 def _find_shard(context: TaskContext, task: ScanTask) -> Shard:
@@ -129,11 +145,6 @@ def _read_flags(
             "but is neither published nor covered by a resync flag"
         )
     return flags
-
-
-def _write_weights(context: TaskContext, weights: pl.DataFrame) -> list[EntryKey]:
-    context.write_rows(WEIGHTS, weights)
-    return _sample_keys(weights)
 
 
 def _sample_keys(weights: pl.DataFrame) -> list[EntryKey]:

@@ -5,6 +5,8 @@ from typing import NamedTuple
 
 from fidsync.config import ReplicationConfig
 
+MAX_PENDING_FILE_COUNT = 2_000_000  # A walk or a search pauses there.
+
 # While it sends, a window has as many tasks as the backfill job. Each of the two therefore gets
 # at least a quarter of the link.
 _INTERVAL_SHARE = 0.5
@@ -52,7 +54,7 @@ class Budget(NamedTuple):
 
     def get_inode_limit(self, pending_file_count: int) -> int:
         """A scan that ran far ahead of the link would only make the pending sets grow."""
-        max_count = self.settings.walk_inodes_per_window
+        max_count = min(self.settings.walk_inodes_per_window, MAX_PENDING_FILE_COUNT)
         return 0 if self.has_job and pending_file_count >= max_count else max_count
 
     def get_walk_seconds(self, is_background: bool) -> float:

@@ -266,7 +266,9 @@ def _select_link_suspects(
     Windows match `paths.exclude` against an inode's links, but a restore against its entries.
     The links are checked without patterns too, because the first may be added later.
     """
-    fids = metadata.entries.linked_fids - changes.dirty.fids
+    # The pipeline of an initial sync checks only new names, so no other may enter unchecked.
+    recorded_fids = BitMap64() if changes.walk.is_initial else changes.dirty.fids
+    fids = metadata.entries.linked_fids - recorded_fids
     fids |= changes.miscounted_fids | old_mislinked_fids | metadata.reused_fids
     if steps.plan.lists_changed_inodes or is_comparing_shard(changes):
         fids |= metadata.inodes.fids

@@ -82,6 +82,12 @@ class InodeHints(NamedTuple):
     template: InodeTask  # Its sets cover the whole window.
     has_lost_inodes: bool  # Any `inodes` row of the base may be outdated.
 
+    def create_task(self, fids: BitMap64) -> InodeTask:
+        task = replace(self.template, fids=fids)
+        if self.has_lost_inodes:
+            task = replace(task, damaged_fids=fids - task.created_fids)
+        return restrict_task(task, fids)
+
 
 @dataclasses.dataclass(frozen=True)
 class WindowSteps:
@@ -198,9 +204,7 @@ class WindowSteps:
         run_tasks: Callable[[Sequence[Request[Any]]], list[TaskResult]] | None = None,
     ) -> tuple[InodeResult, ReduceResult]:
         """Senders copy `fids` while receivers execute `reduce_tasks`."""
-        template = replace(hints.template, fids=fids)
-        if hints.has_lost_inodes:
-            template = replace(template, damaged_fids=fids - template.created_fids)
+        template = hints.create_task(fids)
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
         seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
@@ -255,11 +259,14 @@ class WindowSteps:
         weights: WeightsResult,
         ignored_directories: BitMap64,
         listed_directories: BitMap64,
+        task_rows: int | None = None,
     ) -> list[ReduceTask]:
+        """By default, the tasks are small enough to occupy all slots."""
         if not (weights.runs or weights.weights or listed_directories):
             return []
         samples = sorted(weights.sample_keys)
-        task_rows = self._choose_task_size(len(samples) * ROWS_PER_SAMPLE, _WEIGHTS_PER_TASK)
+        row_count = len(samples) * ROWS_PER_SAMPLE
+        task_rows = task_rows or self._choose_task_size(row_count, _WEIGHTS_PER_TASK)
         step = -(-task_rows // ROWS_PER_SAMPLE)
         frames, tasks = list(map(decode_frame, weights.weights)), []
         for start, end in itertools.pairwise([None, *dict.fromkeys(samples[step::step]), None]):
