@@ -14,9 +14,10 @@ _INITIAL_DIRECTORY_SIZE_ESTIMATE = 1000
 _MIN_INODE_COUNT = 5000
 _MIN_ROUND_COUNT = 64
 _MIN_SECONDS = 10.0  # With path rules, each round in a deep tree takes one call per ancestor.
-# No point is complete during a full walk, so its windows grow until they amortize their fixed cost.
-_FULL_WALK_AGE_SHARE = 0.5
-_MAX_FULL_WALK_BUDGETS = 10
+_MAX_OVERTIME_SECONDS = 30.0  # For the inodes of a very large directory.
+# No point is complete during a full walk, so its windows amortize their fixed cost. Each lasts as
+# long as all earlier ones, within these multiples of `window_budget_seconds`.
+_FULL_WALK_BUDGETS = (3, 10)
 
 
 class WalkShare:
@@ -33,10 +34,11 @@ class WalkShare:
         self._awaits_missing = bool(walk.missing_fids)
         self._full_walk_seconds = 0.0
         if walk.start_point_id:
-            self._full_walk_seconds = min(
-                (plan.cut.time_ns - walk.start_time_ns) / 1e9 * _FULL_WALK_AGE_SHARE,
-                budget.settings.window_budget_seconds * _MAX_FULL_WALK_BUDGETS,
+            min_seconds, max_seconds = (
+                count * budget.settings.window_budget_seconds for count in _FULL_WALK_BUDGETS
             )
+            age_seconds = (plan.cut.time_ns - walk.start_time_ns) / 1e9
+            self._full_walk_seconds = min(max(age_seconds, min_seconds), max_seconds)
 
     @property
     def _max_seconds(self) -> float:
@@ -75,7 +77,7 @@ class WalkShare:
 
     def is_overdrawn(self, taken_count: int) -> bool:
         """Return whether listed inodes must wait too, although each then costs `pending` rows."""
-        return self._exceeds_limit(taken_count, max(2 * self._max_seconds, _MIN_SECONDS))
+        return self._exceeds_limit(taken_count, self._max_seconds + _MAX_OVERTIME_SECONDS)
 
     def _exceeds_limit(self, taken_count: int, max_seconds: float) -> bool:
         if taken_count >= self.free_count or self._span_count >= MAX_PENDING_FILE_COUNT:
