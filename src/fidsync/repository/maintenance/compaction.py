@@ -164,7 +164,7 @@ class CompactionJob:
         )
         try:
             with renew_periodically(CLAIM_RENEWAL_SECONDS, self._renew_claim):
-                outputs = self._write_runs(batches)
+                outputs = list(self._write_runs(batches))
         except ObjectMissingError:
             self._renew_claim()
             if self._is_claimed:
@@ -262,12 +262,10 @@ class CompactionJob:
         versions = self._view.list_versions(self._table, (fid, *(0 for _ in other_values)))
         return versions.filter("resets_file")["point_id"].to_list()
 
-    def _write_runs(self, batches: Iterator[pl.DataFrame]) -> list[Run]:
-        writer, writer_partition, outputs = RunWriter(self._table), 0, []
+    def _write_runs(self, batches: Iterator[pl.DataFrame]) -> Iterator[Run]:
+        writer, writer_partition = RunWriter(self._table), 0
         split_fids = np.array(self.merge.split_fids, np.uint64)
-
-        def write_batch(rows: pl.DataFrame) -> None:
-            nonlocal writer, writer_partition
+        for rows in batches:
             indexes = rows.to_series(0).to_numpy().searchsorted(split_fids).tolist()
             for partition, (start, end) in enumerate(itertools.pairwise([0, *indexes, len(rows)])):
                 if start == end:
@@ -278,19 +276,14 @@ class CompactionJob:
                     and writer.row_count
                     and (is_full or partition > writer_partition)
                 ):
-                    outputs.append(self._store_run(writer))
+                    yield self._store_run(writer)
                     writer = RunWriter(self._table)
                 writer.write_rows(rows[start:end])
                 writer_partition = partition
-
-        rows = next(batches, None)
-        while rows is not None:  # On a remote store, the next batch is read meanwhile.
-            _, rows = self._repository.store.call_concurrently(
-                functools.partial(write_batch, rows), lambda: next(batches, None)
-            )
         if not self._has_changes:
-            return self.merge.inputs[:1]
-        return [*outputs, self._store_run(writer)] if writer.row_count else outputs
+            yield self.merge.inputs[0]
+        elif writer.row_count:
+            yield self._store_run(writer)
 
     def _store_run(self, writer: RunWriter) -> Run:
         suffix = f"{MERGED_RUN_INFIX}{self._table.name}.parquet"
