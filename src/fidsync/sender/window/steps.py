@@ -22,6 +22,7 @@ from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import (
     FidPage,
     InodeSelection,
+    LoadBase,
     Lookup,
     LookupAncestors,
     ReduceResult,
@@ -48,6 +49,7 @@ from fidsync.sender.tasks.context import send_lookup
 from fidsync.sender.tasks.inodes import restrict_task
 from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE
 from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, ResultT
+from fidsync.sender.window.partitions import ServerSplitter, regroup_by_server
 
 # The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
 # that a failure loses.
@@ -57,6 +59,7 @@ _INODES_PER_TASK = (2048, 25_000)
 _MAX_BUFFERED_SCAN_RESULTS = 256
 # The weights of a smaller window pass through the coordinator, which saves a round of the store.
 _MAX_FORWARDED_RECORD_COUNT = 1_000_000
+_MIN_PRELOADING_RECORD_COUNT = 10_000  # The lookups of such a window reach most receivers.
 _MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
 
 
@@ -81,6 +84,7 @@ class Metadata(NamedTuple):
 class InodeHints(NamedTuple):
     template: InodeTask  # Its sets cover the whole window.
     has_lost_inodes: bool  # Any `inodes` row of the base may be outdated.
+    split_by_server: ServerSplitter
 
     def create_task(self, fids: BitMap64) -> InodeTask:
         task = replace(self.template, fids=fids)
@@ -129,7 +133,11 @@ class WindowSteps:
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
-        is_small = sum(cut.indexes) - sum(self.plan.start_indexes) <= _MAX_FORWARDED_RECORD_COUNT
+        record_count = sum(cut.indexes) - sum(self.plan.start_indexes)
+        is_small = record_count <= _MAX_FORWARDED_RECORD_COUNT
+        if record_count >= _MIN_PRELOADING_RECORD_COUNT:
+            request = LoadBase(plan_id=self.plan_id, base_clock_ns=self.base_clock_ns)
+            self.executor.broadcast_hint(request)
         tasks = [
             ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id, is_small)
             for shard_name, indexes, recheck_index, boot_id in zip(
@@ -206,6 +214,7 @@ class WindowSteps:
         """Senders copy `fids` while receivers execute `reduce_tasks`."""
         template = hints.create_task(fids)
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
+        partitions = regroup_by_server(partitions, hints.split_by_server)
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
         seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
         template = replace(template, max_data_seconds=seconds)
