@@ -21,18 +21,23 @@ from fidsync.cluster.topology import ClusterOptions
 SAMPLE_INTERVAL_SECONDS = 0.25
 PART_COUNT = 4  # Of the entries. Each part gets its own rate.
 
-Sample = collections.namedtuple("Sample", "time entry_count level_0_run_count max_process_bytes")
+Sample = collections.namedtuple("Sample", "time entry_count level_0_run_count process_bytes")
 
 
 def take_sample(testbed, node_processes):
     manifest = testbed.repository.read_manifest()
     runs = testbed.repository.catalog.list_runs(manifest)
-    processes = [*node_processes, *(c for node in node_processes for c in node.children(True))]
+    process_bytes = {}
+    for process, role in node_processes.items():
+        children = process.children(recursive=True)
+        for name, group in ((role, [process]), (f"{role}_child", children)):
+            sizes = (member.memory_info().rss for member in group)
+            process_bytes[name] = max([process_bytes.get(name, 0), *sizes])
     return Sample(
         time.time(),
         manifest.entry_count,
         sum(run.level == 0 for run in runs),
-        max(process.memory_info().rss for process in processes),
+        process_bytes,
     )
 
 
@@ -43,7 +48,8 @@ def compute_part_rates(samples):
     bounds = (next(s for s in samples if s.entry_count >= share * total_count) for share in shares)
     return [
         round((end.entry_count - start.entry_count) / (end.time - start.time))
-        for start, end in itertools.pairwise(dict.fromkeys(bounds))
+        for start, end in itertools.pairwise(bounds)
+        if end is not start
     ]
 
 
@@ -78,7 +84,10 @@ def run_benchmark(
         if proxy:
             proxy.delay_seconds.value = delay
         testbed.start_replicator()
-        nodes = [psutil.Process(node.get_pid()) for node in testbed.select_nodes(*REPLICATOR_ROLES)]
+        nodes = {
+            psutil.Process(node.get_pid()): node.role
+            for node in testbed.select_nodes(*REPLICATOR_ROLES)
+        }
         samples = []
         with (
             testbed.report_timings(),
@@ -96,7 +105,10 @@ def run_benchmark(
             **resources,
             "windows": manifest.newest_point.point_id,
             "max_level_0_runs": max(sample.level_0_run_count for sample in samples),
-            "max_process_MiB": max(sample.max_process_bytes for sample in samples) >> 20,
+            "max_process_MiB": {
+                name: max(sample.process_bytes[name] for sample in samples) >> 20
+                for name in samples[-1].process_bytes
+            },
             "write_amplification": manifest.totals.write_amplification,
             "part_rates": compute_part_rates(samples),
             "seconds": seconds,

@@ -41,6 +41,7 @@ INVOCATIONS = [
         " && windows --count 2 --writes 200 && mix --duration 2 --phases 2 --rate 10",
         "FILES = {'small': (2, 1 << 17), 'large': (1, 1 << 21), 'header': (2, 4096)}",
     ),
+    Invocation("benchmarks/initial_sync.py", "--base-files 2000 --shards 2 --storage-nodes 1"),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
@@ -149,6 +150,7 @@ INVOCATIONS = [
         "--rows 20000 --windows 3 --nodes 1",
         "BUILD_FILES_PER_WINDOW = 2000; STEADY_FILES_PER_WINDOW = 200; LOOKUP_COUNT = 5",
     ),
+    Invocation("experiments/bulk_compaction.py", "--windows 3 --window-runs 4"),
     Invocation("experiments/history_lookups.py", "--versions 100 --files 2"),
     Invocation("experiments/chunking.py", constants="FILE_BYTES = 8 * MIB; GRID_SHAPE = (36, 72)"),
     Invocation("experiments/codec_choice.py", "docs/*.md"),

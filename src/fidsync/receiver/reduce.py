@@ -84,7 +84,7 @@ def _select_stored_directories(base: View, directories: BitMap64) -> BitMap64:
     exclude almost none.
     """
     calls = (
-        functools.partial(base.scanner.select_parent_fids, run, directories)
+        functools.partial(base.scanner.select_stored_fids, run, directories)
         for run in base.list_runs(ENTRIES)
         if run.overlaps_fids(directories)
     )

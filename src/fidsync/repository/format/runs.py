@@ -22,14 +22,15 @@ import zstandard
 from numpy.typing import NDArray
 from pyroaring import BitMap64
 
+from fidsync.changelog.columns import to_bitmap
 from fidsync.encoding import decode_json, decode_msgpack, encode_json, encode_msgpack
 from fidsync.errors import CorruptDataError
-from fidsync.repository.format.arrays import Fids, drop_duplicates, split_by_size
+from fidsync.repository.format.arrays import Fids, split_by_size
 from fidsync.repository.format.history import omit_history
 from fidsync.repository.format.lookup_blocks import BlockWriter
 from fidsync.repository.format.search_keys import encode_row_keys
 from fidsync.repository.format.sections import Section, read_sections
-from fidsync.repository.format.tables import CHUNKS, ENTRIES, TABLES, WEIGHTS, Key, Table
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, TABLES, WEIGHTS, Key, Table
 from fidsync.repository.store.base import Store, compute_checksum, verify_checksum
 from fidsync.repository.store.redundancy import read_redundant
 
@@ -39,7 +40,7 @@ MAX_FID_SET_BYTES = 512
 MIN_LOOKUP_BLOCK_RUN_ROWS = 16_384  # A smaller run is decoded and cached whole.
 
 _ROW_GROUPS_FIELD = b"fidsync.row_groups"
-_PARENT_FIDS_FIELD = b"fidsync.parent_fids"  # Optional. A `Section` of a run of `entries`.
+_FID_SET_FIELD = b"fidsync.fid_set"  # Optional. A `Section` with a large `Run.fid_set`.
 _PACK_USAGE_FIELD = b"fidsync.pack_usage"  # Format 1.
 _PACK_USAGE_SCHEMA = pl.Schema(
     {"pack_key": pl.String, "pack_data_bytes": pl.Int64, "live_bytes": pl.Int64}
@@ -142,7 +143,9 @@ class RunWriter:
         self._pack_usage: list[pl.DataFrame] = []
         self._fids: BitMap64 | None = BitMap64()
         self._history_fids: list[Fids] = []
-        self._parent_fids: list[Fids] = []
+        # Other runs have a filter, or are rarely searched for absent FIDs.
+        has_section = table is ENTRIES or (table is INODES and not adds_lookup_blocks)
+        self._section_fids = BitMap64() if has_section else None
         self._blocks = BlockWriter(table) if adds_lookup_blocks else None
         encodings: dict[str, Any] = {
             name: "DELTA_BINARY_PACKED" if dtype.is_integer() else "DELTA_BYTE_ARRAY"
@@ -199,24 +202,24 @@ class RunWriter:
         self.row_count += rows.height
         if self._fids is not None:
             self._fids = _extend_fid_set(self._fids, rows.to_series(0).to_numpy())
-        if self._table is ENTRIES:
-            self._parent_fids.append(drop_duplicates(rows.to_series(0).to_numpy()))
+        if self._section_fids is not None:
+            self._section_fids |= to_bitmap(rows.to_series(0))
         if self._table is CHUNKS and not rows["deleted"].all():
             self._pack_usage.append(_measure_pack_usage(rows))
 
     def finish_run(self, key: str) -> tuple[Run, bytes]:
         groups_end = self._buffer.tell()
-        fields, parent_fids = {_ROW_GROUPS_FIELD: encode_json(self._groups)}, b""
-        if self._parent_fids and self._fids is None:
-            parent_fids = _encode_fids(np.concat(self._parent_fids))
-            section = Section(groups_end, len(parent_fids), compute_checksum(parent_fids))
-            fields[_PARENT_FIDS_FIELD] = encode_json(section)
+        fields, fid_set = {_ROW_GROUPS_FIELD: encode_json(self._groups)}, b""
+        if self._section_fids and not self._fids and self.row_count >= MIN_LOOKUP_BLOCK_RUN_ROWS:
+            fid_set = self._section_fids.serialize()
+            section = Section(groups_end, len(fid_set), compute_checksum(fid_set))
+            fields[_FID_SET_FIELD] = encode_json(section)
         self._writer.add_key_value_metadata(cast(Any, fields))
         self._writer.close()
         # Nothing in a Parquet file refers to the footer's offset, so sections can precede it.
         footer = bytes(self._buffer.getbuffer()[groups_end:])
         self._buffer.seek(groups_end)
-        self._buffer.write(parent_fids)
+        self._buffer.write(fid_set)
         pack_key_range = pack_usage = block_index = key_filter = history_fids = None
         if self._pack_usage:
             usage, *others = self._pack_usage
@@ -336,16 +339,15 @@ class RunReader:
             rows = pl.DataFrame(self._decode_columns(groups, data, names))
             return rows.cast({name: schema[name] for name in names})
 
-    def read_parent_fids(self) -> Fids | None:
-        """Return the sorted directories of a run of `entries`, or None if it does not list them."""
+    def read_fid_set(self) -> BitMap64 | None:
+        """Return the values of the first key column, or None if no section lists them."""
         key = self.run.object_key
-        if not (field := (self._metadata.metadata or {}).get(_PARENT_FIDS_FIELD)):
+        if not (field := (self._metadata.metadata or {}).get(_FID_SET_FIELD)):
             return None
         section = decode_json(field, Section, f"footer of run {key}")
         [data] = read_sections(self._store, [(key, section)])
         with translate_decoding_errors(key):
-            content = zstandard.ZstdDecompressor().decompressobj().decompress(data)
-            return np.frombuffer(content, "<u8").cumsum()
+            return BitMap64.deserialize(data)
 
     def read_pack_usage(self) -> pl.DataFrame:
         if self.run.pack_usage:
@@ -426,10 +428,6 @@ def sum_pack_usage(frames: list[pl.DataFrame]) -> pl.DataFrame:
 @functools.cache
 def _get_arrow_schema(table: Table) -> pa.Schema:
     return table.schema.to_frame().to_arrow().schema
-
-
-def _encode_fids(fids: Fids) -> bytes:
-    return zstandard.compress(np.diff(fids, prepend=np.uint64(0)).astype("<u8").tobytes(), 1)
 
 
 def _extend_fid_set(fid_set: BitMap64, fids: NDArray[np.uint64]) -> BitMap64 | None:

@@ -1,5 +1,6 @@
 """Finding the versions of a batch of keys in all runs of a table."""
 
+import array
 import dataclasses
 import functools
 import itertools
@@ -7,6 +8,7 @@ from collections.abc import Iterator
 
 import numpy as np
 import polars as pl
+from pyroaring import BitMap64
 
 from fidsync.repository.format.arrays import clip_fids, drop_duplicates, match_fids
 from fidsync.repository.format.runs import Run
@@ -109,7 +111,7 @@ def _search_row_groups(
         ranges = ranges[match_fids(ranges.fids, scanner.read_history_fids(run, run.history_fids))]
     if not len(fids := drop_duplicates(ranges.fids)):
         return []
-    if (run_fids := run.fids) is not None and not any(map(run_fids.__contains__, fids.tolist())):
+    if not scanner.select_stored_fids(run, BitMap64(array.array("Q", fids.tobytes()))):
         return []
     reader, frames = scanner.open_run(run), []
     for index in ranges.find_overlapping(reader.first_keys, reader.last_keys).tolist():

@@ -45,7 +45,7 @@ _GROUP_FID_CACHE_BYTES = 128 << 20
 _CACHED_RUN_SET_COUNT = 4
 _MAX_OPENED_RUN_COUNT = 512
 _HISTORY_FIDS_INDEX = -1  # In the cache of the FIDs of row groups.
-_PARENT_FIDS_INDEX = -1  # In the cache of child FIDs.
+_FID_SET_INDEX = -1  # In the cache of child FIDs.
 
 BoundsFilter = Callable[[Bounds], bool]
 RowFilter = Callable[[pl.DataFrame], pl.DataFrame]
@@ -142,14 +142,13 @@ class Scanner:
             fids = self._child_fids.put(run, to_bitmap(pl.Series(column)), group.index)
         return fids
 
-    def select_parent_fids(self, run: Run, fids: BitMap64) -> BitMap64:
-        """Return at least those of the directories `fids` that have a row in a run of `entries`."""
-        if (parent_fids := run.fids or self._child_fids.get(run, _PARENT_FIDS_INDEX)) is None:
-            if (values := self.open_run(run).read_parent_fids()) is None:
+    def select_stored_fids(self, run: Run, fids: BitMap64) -> BitMap64:
+        """Return at least those of `fids` that the first key column of `run` has."""
+        if (stored_fids := run.fids or self._child_fids.get(run, _FID_SET_INDEX)) is None:
+            if (stored_fids := self.open_run(run).read_fid_set()) is None:
                 return fids
-            parent_fids = to_bitmap(pl.Series(values))
-            self._child_fids.put(run, parent_fids, _PARENT_FIDS_INDEX)
-        return fids & parent_fids
+            self._child_fids.put(run, stored_fids, _FID_SET_INDEX)
+        return fids & stored_fids
 
     def scan_versions(
         self,
