@@ -189,13 +189,16 @@ def test_initial_sync_of_small_files_looks_up_only_directories():
 
 
 @pytest.mark.parametrize(
-    ("cut_interval_seconds", "age_seconds", "expected_seconds"),
-    [(1, 0, 9), (1, 20, 20), (1, 3600, 30), (120, 3600, 60)],
+    ("cut_interval_seconds", "age_seconds", "delay_seconds", "expected_seconds"),
+    [(1, 0, 0, 9), (1, 20, 0, 20), (1, 3600, 0, 30), (1, 3600, 40, 3), (120, 3600, 0, 60)],
 )
-def test_share_of_a_full_walk_follows_the_time(cut_interval_seconds, age_seconds, expected_seconds):
+def test_share_of_a_full_walk_follows_the_time(
+    cut_interval_seconds, age_seconds, delay_seconds, expected_seconds
+):
     plan, walk = mock.Mock(), mock.Mock(start_time_ns=0)
     plan.cut.time_ns = age_seconds * 10**9
     read_clock = mock.Mock(side_effect=[0, expected_seconds - 1, expected_seconds + 1])
     budget = Budget(ReplicationConfig(), cut_interval_seconds, has_job=False)
-    share = WalkShare(plan, walk, budget, read_clock)
+    with mock.patch("time.time_ns", return_value=(age_seconds + delay_seconds) * 10**9):
+        share = WalkShare(plan, walk, budget, read_clock)
     assert [share.is_spent(50_000_000) for _ in range(2)] == [False, True]

@@ -29,6 +29,7 @@ class WindowId(msgspec.Struct, frozen=True):
     unavailable_servers: list[str] = []
     is_adopting: bool = False
     base_clock_ns: int = 0  # With `plan_id`, it identifies the base.
+    is_reproducible: bool = True  # A successor derives the same task, so its result is saved.
 
 
 class BaseReads(msgspec.Struct, frozen=True):

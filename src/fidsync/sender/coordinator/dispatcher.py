@@ -15,7 +15,7 @@ from fidsync.background import start_restarting_thread
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import GetObject, ListKeys, ReduceTask
-from fidsync.protocol.results import TaskResult
+from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.protocol.tasks import ChunkTask, InodeTask, LinkTask, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.manifest import get_plan_prefix
 from fidsync.repository.store.base import compute_checksum
@@ -142,7 +142,8 @@ class Dispatcher:
                 telemetry.add_count("step", step, seconds=end_time - start_times[task_type])
 
     def _load_or_execute(self, task: Request[ResultT]) -> ResultT:
-        if type(task) in _UNSAVED_TASK_TYPES:
+        window: WindowId | None = getattr(task, "window", None)
+        if type(task) in _UNSAVED_TASK_TYPES or (window and not window.is_reproducible):
             return self._execute_task(task)
         task_hash = compute_checksum(encode_msgpack(task))
         if key := self._saved_keys.get(task_hash):

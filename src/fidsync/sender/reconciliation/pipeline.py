@@ -5,7 +5,7 @@ Invariants:
 - The entries of a listing count only after its inodes are read. If one is absent, the caller lists
   those directories again, without its names.
 
-The tasks depend on the order of the results, so a successor rarely finds saved ones.
+The tasks depend on the order of the results, so no result is saved for a successor.
 """
 
 import collections
@@ -84,8 +84,10 @@ class WalkPipeline:
         share: WalkShare,
     ) -> None:
         self._steps, self._walk, self._metadata, self._share = steps, walk, metadata, share
-        template = replace(hints.template, expects_new_files=walk.is_initial)
-        self._hints = hints if template.rollback else hints._replace(template=template)
+        self._window = replace(steps.window, is_reproducible=False)
+        expects_new_files = walk.is_initial and not hints.template.rollback
+        template = replace(hints.template, window=self._window, expects_new_files=expects_new_files)
+        self._hints = hints._replace(template=template)
         self._inodes, self._directories = _FidQueue(), _FidQueue()
         self._stack: list[BitMap64] = []
         self._known_fids = metadata.inodes.fids.copy()  # Compared, queued or in a task.
@@ -151,7 +153,7 @@ class WalkPipeline:
             return None
         self._running_directory_count += len(directories)
         self._taken_directory_count += len(directories)
-        return ListTask(self._steps.window, directories, BitMap64(), self._walk.is_initial)
+        return ListTask(self._window, directories, BitMap64(), self._walk.is_initial)
 
     def _take_inode_task(self) -> InodeTask | None:
         taken_count, queued_count = self._taken_inode_count, len(self._inodes)
@@ -188,6 +190,7 @@ class WalkPipeline:
         self._queue_inodes(result.child_fids)
         self._listings.append(listing := _Listing(directories, result))
         tasks = self._steps.create_reduce_tasks(result, BitMap64(), directories, _WEIGHTS_PER_TASK)
+        tasks = [replace(task, window=self._window) for task in tasks]
         self._reduce_tasks += tasks
         self._listings_by_task |= dict.fromkeys(map(id, tasks), listing)
 

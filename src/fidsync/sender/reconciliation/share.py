@@ -1,5 +1,6 @@
 """How much of a walk one window may do. No I/O."""
 
+import time
 from collections.abc import Callable
 
 from fidsync.protocol.frames import decode_frame
@@ -39,6 +40,8 @@ class WalkShare:
             )
             age_seconds = (plan.cut.time_ns - walk.start_time_ns) / 1e9
             self._full_walk_seconds = min(max(age_seconds, min_seconds), max_seconds)
+            # A resumed plan repeats its walk. Frequent failures must leave it time to publish.
+            self._full_walk_seconds -= max(time.time_ns() - plan.cut.time_ns, 0) / 1e9
 
     @property
     def _max_seconds(self) -> float:
