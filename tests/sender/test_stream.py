@@ -87,7 +87,7 @@ def test_small_or_priority_pending_file_precedes_a_large_new_one(simulation, has
     simulation.source.unreadable_fids = {fid := get_fid(simulation, "pending")}
     assert fid in simulation.run_cycle().pending.files.fids
     simulation.source.unreadable_fids = set()
-    write_blocks(simulation, "large", data_seed=2, block_count=12)
+    write_blocks(simulation, "large", data_seed=2, block_count=24)
     assert list(simulation.run_cycle().pending.files.fids) == [get_fid(simulation, "large")]
 
 
