@@ -7,6 +7,7 @@ import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_series
+from fidsync.receiver.reduce import _select_stored_directories
 from fidsync.repository.format import runs
 from fidsync.repository.format.tables import ENTRIES, INODES
 from fidsync.repository.query.key_ranges import KeyRanges
@@ -18,8 +19,8 @@ STORED_FIDS = BitMap64(range(10, 10 + 3 * runs.MIN_LOOKUP_BLOCK_RUN_ROWS, 3))
 FIDS = BitMap64([9, 10, 11, 3010, 3011, STORED_FIDS.max(), STORED_FIDS.max() + 1])
 
 
-def store_run(repository, table, adds_lookup_blocks=False):
-    fids = to_series(STORED_FIDS)
+def store_run(repository, table, adds_lookup_blocks=False, row_count=None):
+    fids = to_series(STORED_FIDS)[:row_count]
     rows = pl.DataFrame({"fid": fids, "parent_fid": fids, "name": b"name", "point_id": 1})
     writer = runs.RunWriter(table, adds_lookup_blocks=adds_lookup_blocks)
     for part in table.conform_rows(rows).iter_slices(5000):
@@ -37,6 +38,13 @@ def test_selection_is_exact(repository, table, adds_lookup_blocks):
     run = store_run(repository, table, adds_lookup_blocks)
     for _ in range(2):
         assert repository.scanner.select_stored_fids(run, FIDS) == FIDS & STORED_FIDS
+
+
+@pytest.mark.parametrize("row_count", [5, 10_000, None])  # With `fid_set`, nothing, or a section.
+def test_reduce_task_lists_only_the_directories_that_have_entries(repository, row_count):
+    run = store_run(repository, ENTRIES, row_count=row_count)
+    base = mock.Mock(scanner=repository.scanner, list_runs=lambda _: [run])
+    assert _select_stored_directories(base, FIDS) == FIDS & STORED_FIDS[:row_count]
 
 
 def test_run_of_an_older_release_can_have_any_fid(repository):

@@ -11,13 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 import polars as pl
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
+from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap, to_series
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import ReduceResult, ReduceTask
 from fidsync.protocol.results import TaskOutput
-from fidsync.repository.format.runs import Run
+from fidsync.repository.format.arrays import match_fids
+from fidsync.repository.format.runs import MIN_LOOKUP_BLOCK_RUN_ROWS, Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -83,12 +84,20 @@ def _select_stored_directories(base: View, directories: BitMap64) -> BitMap64:
     The directories of a walk lie between those that it has stored, so the bounds of row groups
     exclude almost none.
     """
+    scanner, values = base.scanner, to_series(directories).to_numpy()
+
+    def select_directories(run: Run) -> BitMap64:
+        if run.fid_set or run.row_count >= MIN_LOOKUP_BLOCK_RUN_ROWS:
+            return scanner.select_stored_fids(run, directories)
+        groups = (scanner.read_group_fids(run, group) for group in scanner.open_run(run).groups)
+        return union_bitmaps(BitMap64(values[match_fids(values, fids)].tolist()) for fids in groups)
+
     calls = (
-        functools.partial(base.scanner.select_stored_fids, run, directories)
+        functools.partial(select_directories, run)
         for run in base.list_runs(ENTRIES)
         if run.overlaps_fids(directories)
     )
-    return union_bitmaps(base.scanner.store.call_concurrently(*calls))
+    return union_bitmaps(scanner.store.call_concurrently(*calls))
 
 
 def _write_changes(store: Store, output: TaskOutput, frames: list[pl.DataFrame]) -> None:
