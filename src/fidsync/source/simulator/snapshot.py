@@ -141,15 +141,6 @@ class SimulatorSnapshot:
             self._placement.match_stripes(fids, offsets // STRIPE_BYTES, server_names)
         )
 
-    def _read_inode_rows(self, fids: BitMap64) -> list[messages.InodeRows]:
-        try:
-            return self._servers.execute_calls(
-                (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
-                for server, part in self._placement.split_by_shard(fids)
-            )
-        except MessageTooLargeError as error:
-            raise create_oversize_error(fids, error) from error
-
     def split_by_server(self, fids: BitMap64, part_count: int) -> list[BitMap64]:
         if len(self._servers.storage_servers) < part_count * _MIN_SERVERS_PER_PART:
             return []
@@ -159,6 +150,15 @@ class SimulatorSnapshot:
         order = server_ids.astype(np.uint16).argsort(kind="stable")
         parts = np.array_split(values[order], part_count)
         return [to_bitmap(pl.Series(np.sort(part))) for part in parts if len(part)]
+
+    def _read_inode_rows(self, fids: BitMap64) -> list[messages.InodeRows]:
+        try:
+            return self._servers.execute_calls(
+                (server, messages.ReadInodes(self._name, part, MAX_VARIABLE_FIELD_BYTES))
+                for server, part in self._placement.split_by_shard(fids)
+            )
+        except MessageTooLargeError as error:
+            raise create_oversize_error(fids, error) from error
 
     def _list_entries(
         self, request_type: type[messages.ListEntries | messages.ListLinks], fids: BitMap64
@@ -187,6 +187,14 @@ class SimulatorSnapshot:
             if format_shard_name(index) not in omitted_shards
         }
         return self._servers.list_changed_fids(self._name, generations)
+
+    def list_past_changes(self, cursor: bytes) -> BitMap64 | None:
+        previous = self._servers.decode_cursor(cursor, self._name)
+        names = self._servers.storage_names
+        generations = {server: previous.get_generation(name) for server, name in names.items()}
+        inode_fids = self.list_changed_inodes(cursor)
+        written_fids = self._servers.list_changed_fids(self._name, generations)
+        return None if inode_fids is None or written_fids is None else inode_fids | written_fids
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         values = np.frombuffer(fids.to_array(), np.int64)
