@@ -19,6 +19,7 @@ Each entry gives a bug, its cause and its fix.
 - [A stalled log reader stopped replication](blocked-log.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
+- [A complete point did not list the files whose cached writes it lacked](cached-writes.md)
 - [A cancelled `--deleted-since` kept its points for good](cancelled-deleted-since.md)
 - [Two commands depend on changes that pruning discards](changes-in-pruned-points.md)
 - [Nothing could tell whether a mirror was modified](check-of-a-mirror.md)
@@ -150,11 +151,13 @@ Each entry gives a bug, its cause and its fix.
 - [A job's `chmod` of a directory survived in a mirror](job-chmod-in-a-resumed-mirror.md)
 - [One job took all automatic holds](job-exhausted-automatic-holds.md)
 - [The lab's trial once exhausted the memory at 20,000 changes/s](lab-trial-out-of-memory.md)
+- [Compaction discarded the `chmod` before a deletion](last-permissions-of-a-deleted-file.md)
 - [A restore could not resume in its last step without `user.` attributes](last-step-without-attributes.md)
 - [`mount --all` denied users files that they may use](later-permissions-denied-too-much.md)
 - [`mount --all` ignored a later `chmod`](later-permissions-in-old-points.md)
 - [Limits of the backup site that have no fix](limits-of-the-backup-site.md)
 - [Limits that follow from the source and the link](limits-of-the-primary-site.md)
+- [Documented limits that were examined and left](limits-without-a-fix.md)
 - [A lock omitted the partial hold](lock-of-partial-hold.md)
 - [A resumed plan read the log of a restored shard](log-of-a-restored-shard.md)
 - [A lone receiver created a repository in its mount point](lone-receiver-without-mount.md)
@@ -284,6 +287,7 @@ Each entry gives a bug, its cause and its fix.
 - [Retention pruned the last point with exact paths](retention-with-an-unchecked-server.md)
 - [Retiring a rolled-back server resumed publication](retirement-after-rollback.md)
 - [A mirror took a reused point ID for its own point](reused-point-ids-in-mirrors.md)
+- [A rollback into a failback's copy went unnoticed](rollback-after-a-failback.md)
 - [`deregister` hid a rollback of the repository](rollback-after-deregistration.md)
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)

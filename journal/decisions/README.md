@@ -26,6 +26,12 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Few store requests in sequence](store-rounds.md)
 - [Tracing](tracing.md)
 - [One process per core, behind one address](workers.md)
+- [Find and usage as scans of the tables](find-and-usage.md)
+- [Resync flags resolve by FID](flags-by-fid.md)
+- [Steps that grew with the repository](large-repository.md)
+- [Restoring in stages, and from a remote store](restore-in-stages.md)
+- [Verification by key range, and partial checks](verification.md)
+- [A full walk is a pipeline, and the initial sync avoids lookups](walk-pipeline.md)
 
 ## Repository
 

@@ -131,6 +131,8 @@ def test_late_window_after_an_outage_needs_a_job_only_if_it_cannot_complete(
     assert request_types.count(OpenBackfill) == job_count
 
 
+# A chunk task that starts beside an inode task gets no extension.
+@pytest.mark.parametrize("simulation", [{"thresholds": {}}], indirect=True)
 @pytest.mark.parametrize(("previous_rate", "is_extended"), [(0, False), (1, False), (1e9, True)])
 def test_first_chunk_task_gets_the_extension_if_the_last_rate_suffices(
     simulation, previous_rate, is_extended
@@ -147,5 +149,6 @@ def test_first_chunk_task_gets_the_extension_if_the_last_rate_suffices(
     simulation._coordinator._data_rate.bytes_per_second = previous_rate
     with patch_function(LocalExecutor, "_execute_task", record_task):
         simulation.run_cycle()
+    assert [type(task) for task in tasks].count(InodeTask) == 1
     first_task = next(task for task in tasks if isinstance(task, ChunkTask))
     assert (first_task.max_seconds > 10) == is_extended
