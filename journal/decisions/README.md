@@ -32,6 +32,8 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Restoring in stages, and from a remote store](restore-in-stages.md)
 - [Verification by key range, and partial checks](verification.md)
 - [A full walk is a pipeline, and the initial sync avoids lookups](walk-pipeline.md)
+- [Range owners](range-owners.md)
+- [Barriers and tasks on 400 storage servers](storage-fan-out.md)
 
 ## Repository
 

@@ -26,4 +26,4 @@ would cost memory and misses. The default is the host's cores divided by its ent
 I had not foreseen the cost with 400 storage servers: each worker opens its own connections and learns its own upload limit, and twice as many tasks each call every server.
 The mean peak of a receiver with 8 workers was 5.7 GiB, and that of a sender with 4 was 2.2 GiB.
 
-Not built: loading a base's runs into the lookup workers before the first lookup. Range owners are to replace that.
+[Range owners](range-owners.md) later added the loading of a base before the first lookup.
