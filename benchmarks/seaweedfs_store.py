@@ -5,6 +5,8 @@ store. A server also uses the port after its own, for gRPC. It needs `weed` 4.18
 """
 
 import contextlib
+import functools
+import json
 import os
 import signal
 import subprocess
@@ -16,6 +18,7 @@ from typing import Annotated
 
 import typer
 
+from benchmarks.testbed import call_periodically
 from tests.support.waiting import wait_until
 
 BUCKET = "fidsync"
@@ -25,6 +28,8 @@ START_TIMEOUT_SECONDS = 120
 VACUUM_INTERVAL_SECONDS = 10
 VACUUM_GARBAGE_FRACTION = 0.5
 VACUUM_TIMEOUT_SECONDS = 600
+GROWTH_INTERVAL_SECONDS = 1
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 Host = Annotated[str, typer.Argument(help="The name of this host.")]
 Master = Annotated[str, typer.Argument(help="The host of the master and the filer.")]
@@ -49,11 +54,21 @@ def format_address(host, port):
 
 def send_request(host, port, path, method="GET", timeout_seconds=10):
     """Return whether the server reported success."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     request = urllib.request.Request(f"http://{host}:{port}{path}", method=method)
-    with contextlib.suppress(OSError), opener.open(request, timeout=timeout_seconds):
+    with contextlib.suppress(OSError), OPENER.open(request, timeout=timeout_seconds):
         return True
     return False
+
+
+def add_volumes(host, min_count):
+    """The master adds volumes only when nearly all are full. One server then gets all writes."""
+    url = f"http://{host}:{MASTER_PORT}/dir/status"
+    with contextlib.suppress(OSError), OPENER.open(url, timeout=10) as response:
+        layouts = json.load(response)["Topology"]["Layouts"] or []
+        for layout in layouts:
+            count = min_count - len(layout["writables"] or [])
+            if layout["collection"] == BUCKET and count > 0:
+                send_request(host, MASTER_PORT, f"/vol/grow?collection={BUCKET}&count={count}")
 
 
 @app.command("master")
@@ -87,6 +102,8 @@ def run_master(
             return send_request(*arguments) or send_request(*arguments, "POST")
 
         wait_until(ensure_bucket, START_TIMEOUT_SECONDS)
+        keep_volumes = functools.partial(add_volumes, host, writable_volumes)
+        stack.enter_context(call_periodically(keep_volumes, GROWTH_INTERVAL_SECONDS))
         while all(process.poll() is None for process in processes):
             path = f"/vol/vacuum?garbageThreshold={VACUUM_GARBAGE_FRACTION}"
             send_request(host, MASTER_PORT, path, timeout_seconds=VACUUM_TIMEOUT_SECONDS)
