@@ -28,6 +28,7 @@ from fidsync.rpc.server import Server, reduce_thread_switch_interval
 from fidsync.source.lustre import messages, properties
 from fidsync.source.lustre.agent import llapi, send_stream
 from fidsync.source.lustre.agent.files import MountedFiles
+from fidsync.source.lustre.agent.neighbors import NeighborFilter
 from fidsync.source.lustre.agent.reader import SnapshotReader
 from tests.changelog.capture import CAPTURE_DIRECTORY
 from tests.support.cluster import Cluster
@@ -98,7 +99,7 @@ def measure_stream(path, parse_stream, body, repeat_count):
         file.write(struct.pack("<I308x", 5))
     start_time = time.monotonic()
     with subprocess.Popen(["cat", path], stdout=subprocess.PIPE, pipesize=1 << 20) as process:
-        assert parse_stream(process.stdout).is_complete
+        assert parse_stream(process.stdout, NeighborFilter()).is_complete
     return time.monotonic() - start_time
 
 

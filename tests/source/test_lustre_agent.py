@@ -66,7 +66,7 @@ def captured_node(tmp_path, monkeypatch):
         "version": "2.18.0",
         "mgs/MGS/live/lab": read_capture("mgs-live.txt"),
         "fld/srv-lab-MDT0000/fldb": read_capture("fldb.txt"),
-        "zfs/version": "2.2.12-1",
+        "zfs/version": "2.3.4-1",
         "zfs/parameters/zfs_send_unmodified_spill_blocks": "1",
         "zfs/parameters/send_holes_without_birth_time": "1",
         "nodemap/active": "1",
@@ -81,6 +81,7 @@ def captured_node(tmp_path, monkeypatch):
             f"mdd/{device_name}/lfsck_namespace": "status: init\nlatest_start_time: N/A",
             f"mdd/{device_name}/lfsck_layout": "status: init\nlatest_start_time: N/A",
             f"mdt/{device_name}/instance": "7",
+            f"mdt/{device_name}/recovery_status": "status: INACTIVE",
             f"mdd/{device_name}/changelog_gc": "0",
             f"mdt/{device_name}/enable_dir_auto_split": "0",
         }
@@ -147,7 +148,26 @@ def test_xattr_on_means_sa_only_since_openzfs_2_3(
 ):
     (tmp_path / "zfs/version").write_text(version)
     monkeypatch.setattr(setup, "run_tool", lambda *_: "on\n")
-    assert bool(list_setup_problems(start_agents(captured_node.handlers))) == is_refused
+    problems = list_setup_problems(start_agents(captured_node.handlers))
+    assert any(problem.is_fatal for problem in problems) == is_refused
+
+
+@pytest.mark.parametrize(
+    ("parameter", "version", "expected_costs"),
+    [
+        ("zfs/version", "2.2.12-1", {"spill blocks"}),
+        ("version", "2.15.6", {"7 files", "change log", "lookup by FID"}),
+        ("version", "2.17.0", {"lookup by FID"}),
+    ],
+)
+def test_check_warns_of_slow_versions(
+    start_agents, captured_node, tmp_path, parameter, version, expected_costs
+):
+    (tmp_path / parameter).write_text(version)
+    problems = list_setup_problems(start_agents(captured_node.handlers))
+    assert not any(problem.is_fatal for problem in problems)
+    costs = ("spill blocks", "7 files", "change log", "lookup by FID")
+    assert {cost for cost in costs if cost in problems[0].description} == expected_costs
 
 
 @pytest.mark.parametrize("value", ["0", "1"])

@@ -3,6 +3,7 @@
 import gzip
 import os
 import struct
+import time
 from types import SimpleNamespace
 
 import polars as pl
@@ -17,6 +18,7 @@ from fidsync.control.cut import SourceController
 from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.source.lustre import changes, messages
 from fidsync.source.lustre.layouts import Layout
+from fidsync.source.progress import progress_scope
 from fidsync.source_errors import SnapshotMissingError
 from tests.changelog.capture import CAPTURE_DIRECTORY
 from tests.sender.test_lease import MemoryStateStore
@@ -26,6 +28,7 @@ from tests.source.test_lustre_agent import (  # noqa: F401
     open_source,
     start_agents,
 )
+from tests.support.waiting import wait_until
 
 MDTS, OSTS = [f"MDT000{index}" for index in range(4)], ["OST0000", "OST0001"]
 
@@ -318,3 +321,59 @@ def test_snapshot_that_omits_every_ost_is_not_mounted(start_agents, captured_nod
         pytest.raises(SnapshotMissingError, match="omits every OST"),
     ):
         source.open_snapshot("name", OSTS).read_inodes(BitMap64([parse_fid("0x200000404:0x1:0x0")]))
+
+
+def set_data_service(tmp_path, write_count=0, start_time=5, active_count=0):
+    (directory := tmp_path / "mds/MDS/mdt_io").mkdir(parents=True, exist_ok=True)
+    (directory / "nrs_policies").write_text(f"    active: 0  \n    active: {active_count}  \n")
+    (directory / "stats").write_text(
+        f"snapshot_time  {time.time()} secs.nsecs\nstart_time  {start_time}.0 secs.nsecs\n"
+        f"req_waittime  {time.time_ns()} samples\nost_write  {write_count} samples [usecs] 1 2 3\n"
+    )
+
+
+@pytest.mark.parametrize("change", [{"write_count": 1}, {"start_time": 6}, {"active_count": 1}])
+def test_stream_of_an_mdt_is_skipped_only_if_it_had_no_write(lustre, tmp_path, change):
+    (sends := lustre.pools["MDT0001"].with_suffix(".sends")).touch()
+    set_data_service(tmp_path)
+    cursor = publish_cut(lustre, publish_cut(lustre, None).cut).cut.unlogged_cursor
+    assert not sends.read_text()
+    lustre.controller.create_snapshot(name := lustre.controller.generate_snapshot_name())
+    set_data_service(tmp_path, **change)
+    cursor = lustre.source.list_unlogged_changes(cursor, name).cursor
+    # The write may have missed that snapshot.
+    lustre.controller.create_snapshot(name := lustre.controller.generate_snapshot_name())
+    lustre.source.list_unlogged_changes(cursor, name)
+    assert len(sends.read_text().splitlines()) == 2
+
+
+def test_only_a_stream_that_advances_is_progress(lustre, monkeypatch):
+    monkeypatch.setattr(changes, "_PROGRESS_INTERVAL_SECONDS", 0.01)
+    cut, path = publish_cut(lustre, None).cut, lustre.pools["OST0000"].with_suffix(".stream")
+    stream, reports, polls = path.read_bytes(), [], []
+    path.unlink()
+    os.mkfifo(path)
+    router = lustre.source._router
+
+    def call_targets(targets, create_request, call=router.call_targets):
+        polls.append(list(targets))
+        return call(targets, create_request)
+
+    def count_settled_reports():
+        wait_until(lambda: router.call_target("OST0000", request) == pipe_bytes)
+        polls.clear()
+        wait_until(lambda: polls.count(["OST0000"]) > 3)
+        return len(reports)
+
+    monkeypatch.setattr(router, "call_targets", call_targets)
+    request = messages.CountStreamBytes("OST0000")
+    with progress_scope(lambda: reports.append(None)):
+        result = router.submit_call(take_cut, lustre, cut)
+    with path.open("wb", buffering=0) as pipe:
+        pipe_bytes = pipe.write(stream[:1000])
+        report_count = count_settled_reports()
+        assert count_settled_reports() == report_count
+        pipe_bytes += pipe.write(stream[1000:2000])
+        assert count_settled_reports() > report_count
+        pipe.write(stream[2000:])
+    assert result.result().unlogged_fids

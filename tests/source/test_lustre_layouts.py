@@ -7,6 +7,7 @@ import struct
 from collections import defaultdict
 
 from fidsync.source.lustre import properties
+from fidsync.source.lustre.agent.neighbors import NeighborFilter
 from fidsync.source.lustre.agent.send_stream import read_storage_changes
 from fidsync.source.lustre.layouts import MAX_OFFSET, Layout
 from fidsync.source.lustre.ranges import TrackedFile, map_object_changes
@@ -46,7 +47,7 @@ def test_captured_layouts():
 
 def test_captured_stream_has_writes_and_the_end_of_each_object():
     stream = io.BytesIO(gzip.decompress(read_capture("send-stream.bin.gz")))
-    changes = read_storage_changes(stream)
+    changes = read_storage_changes(stream, NeighborFilter())
     objects = [
         item for file in changes.select_files(changes.fids).values() for item in file.values()
     ]

@@ -16,6 +16,7 @@ from fidsync.source.lustre.agent.metadata import (
     parse_changelog_users,
     parse_open_files,
 )
+from fidsync.source.lustre.agent.neighbors import NeighborFilter
 from fidsync.source.lustre.agent.node import parse_mounts
 from fidsync.source.lustre.agent.send_stream import list_stream_inodes, read_storage_changes
 from fidsync.source.lustre.messages import ChangelogUser
@@ -84,14 +85,14 @@ def test_records_are_truncated_and_renumbered(end_index):
 
 
 def test_send_stream_names_written_and_truncated_files(send_stream):
-    fids = set(read_storage_changes(io.BytesIO(send_stream)).fids)
+    fids = set(read_storage_changes(io.BytesIO(send_stream), NeighborFilter()).fids)
     assert {parse_fid("0x2c0000405:0x5:0x0"), parse_fid("0x2c0000405:0x6:0x0")} <= fids
     assert len(fids) == 6
 
 
 def test_written_object_without_a_file_makes_the_changes_unknown(send_stream):
     stream = io.BytesIO(send_stream.replace(b"trusted.fid", b"trusted.xyz"))
-    assert not read_storage_changes(stream).is_complete
+    assert not read_storage_changes(stream, NeighborFilter()).is_complete
 
 
 def test_mdt_stream_names_inodes_but_no_stripe_or_update_log():
@@ -106,4 +107,4 @@ def test_mdt_stream_names_inodes_but_no_stripe_or_update_log():
 def test_incomplete_send_stream_is_rejected(send_stream):
     for malformed in (b"", send_stream[:-312], send_stream[:-1], send_stream[312:]):
         with pytest.raises(CorruptDataError):
-            read_storage_changes(io.BytesIO(malformed))
+            read_storage_changes(io.BytesIO(malformed), NeighborFilter())

@@ -13,6 +13,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import format_fid, parse_fid
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
+from fidsync.source.lustre.agent import reader as reader_module
 from fidsync.source.lustre.agent.files import MountedFiles, merge_nearest_extents, stat_descriptor
 from fidsync.source.lustre.agent.reader import SnapshotReader
 from fidsync.source.lustre.properties import Properties
@@ -127,6 +128,24 @@ def test_unaligned_ranges_are_read_and_padded(reader, tmp_path):
     assert reader.read_data(messages.ReadData("name", [(fid, *r) for r in ranges])) == expected
     digests = reader.hash_tails(messages.HashTails("name", [(fid, 9 << 20, 5, 2)]))
     assert digests == blake3(data[-5:-3]).digest() + blake3(data[-5:]).digest()
+
+
+def test_concurrent_batches_start_one_pool_whose_workers_stay_on_one_core(reader, monkeypatch):
+    create_pool = mock.Mock(wraps=reader_module.create_process_pool)
+    monkeypatch.setattr(reader_module, "create_process_pool", create_pool)
+    monkeypatch.setattr(reader, "_files", sorted)
+    monkeypatch.setattr(reader_module, "_CORES", [core := min(os.sched_getaffinity(0))])
+    reader_module._get_processes.cache_clear()
+    try:
+        assert set(map(tuple, reader._map_items(list_cores, range(5000)))) == {(core,)}
+    finally:
+        reader_module._get_processes().shutdown()
+        reader_module._get_processes.cache_clear()
+    assert create_pool.call_count == 1
+
+
+def list_cores(convert, _item):
+    return convert(os.sched_getaffinity(0))
 
 
 def test_merged_extents_keep_the_largest_holes():

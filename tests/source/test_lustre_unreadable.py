@@ -6,6 +6,7 @@ import errno
 import os
 import stat
 import struct
+import sys
 from unittest import mock
 
 import pytest
@@ -67,7 +68,7 @@ def test_exclude_accepts_a_regular_file(lustre, captured_node, tmp_path, monkeyp
 @pytest.fixture
 def migrate_files(mounted_files, start_agents, captured_node, monkeypatch):
     """Return a function that runs a window's migration step through the adapter and the agent."""
-    monkeypatch.setattr("fidsync.source.lustre.agent.reader._PROCESS_COUNT", 1)
+    monkeypatch.setattr("fidsync.source.lustre.agent.reader._MIN_BATCH_ITEM_COUNT", sys.maxsize)
     reader = SnapshotReader(mounted_files)
     handlers = captured_node.handlers | {
         messages.ListLinks: reader.list_links,

@@ -17,7 +17,8 @@ from fidsync.source.lustre.routing import Router
 class LustreBarrier(Barrier, frozen=True):
     start_time: float  # On the monotonic clock.
     targets: list[str]  # Without the unavailable servers.
-    repair_state: str  # From before the barrier.
+    repair_state: str  # From before the barrier,
+    write_states: dict[str, str]  # as are these, by MDT.
 
 
 class _Scope(NamedTuple):
@@ -25,12 +26,18 @@ class _Scope(NamedTuple):
     omitted_targets: list[str]
     failed_targets: list[str]  # Omitted for longer than a failover takes.
     repair_state: str
+    write_states: dict[str, str]
 
 
 def read_repair_state(router: Router) -> str:
     """Two results are equal only if LFSCK, which logs no repair, has not run between them."""
     states = router.call_targets(router.metadata_targets, messages.GetRepairState)
     return hashlib.sha256("\n".join(states).encode()).hexdigest()
+
+
+def read_write_states(router: Router) -> dict[str, str]:
+    states = router.call_targets(router.metadata_targets, messages.GetWriteState)
+    return dict(zip(router.metadata_targets, states, strict=True))
 
 
 class BarrierController:
@@ -57,12 +64,14 @@ class BarrierController:
     def freeze(self, timeout_seconds: float) -> LustreBarrier:
         router = self._router
         scope, self._prepared_scope = self._prepared_scope, None
-        targets, omitted_targets, failed_targets, repair_state = scope or self._prepare_targets()
+        scope = scope or self._prepare_targets()
         generation = None
         try:
             router.call_targets(
                 router.metadata_targets,
-                lambda target: messages.StartFlushing(target, failed_targets, timeout_seconds),
+                lambda target: messages.StartFlushing(
+                    target, scope.failed_targets, timeout_seconds
+                ),
             )
             start_time = time.monotonic()
             generation = router.call_target(MGS, messages.Freeze(timeout_seconds))
@@ -77,9 +86,10 @@ class BarrierController:
             generation,
             indexes,
             start_time,
-            targets,
-            repair_state,
-            unavailable_servers=omitted_targets,
+            scope.targets,
+            scope.repair_state,
+            scope.write_states,
+            unavailable_servers=scope.omitted_targets,
         )
 
     def create_snapshot(self, name: str, barrier: LustreBarrier) -> None:
@@ -126,7 +136,8 @@ class BarrierController:
             router.metadata_targets, lambda target: messages.DrainQueues(target, failed_targets)
         )
         targets = sorted(set(targets).difference(omitted_targets))
-        return _Scope(targets, omitted_targets, failed_targets, read_repair_state(router))
+        states = read_repair_state(router), read_write_states(router)
+        return _Scope(targets, omitted_targets, failed_targets, *states)
 
     def _stop_flushing(self) -> None:
         """An agent that misses this stops at the barrier's timeout."""

@@ -5,17 +5,21 @@ import logging
 import math
 import time
 from collections.abc import Collection
+from concurrent.futures import Future, wait
+from contextlib import suppress
 
 import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import FidsyncError
 from fidsync.source.interface import StateStore, UnloggedChanges
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.barriers import LustreBarrier, read_repair_state
+from fidsync.source.lustre.barriers import LustreBarrier, read_repair_state, read_write_states
 from fidsync.source.lustre.messages import StreamError
 from fidsync.source.lustre.routing import Router
+from fidsync.source.progress import report_progress
 from fidsync.source.register import CasRegister
 
 logger = logging.getLogger(__name__)
@@ -23,6 +27,7 @@ logger = logging.getLogger(__name__)
 _MDT_STREAM_ATTEMPT_COUNT = 3  # After these, the changes are unknown, which costs a full walk.
 # The stream of a failed OST grows with each cut, so its attempts get a tenth of the time.
 _STREAM_BACKOFF_FACTOR = 10
+_PROGRESS_INTERVAL_SECONDS = 30.0
 
 
 class _Cursor(msgspec.Struct, frozen=True):
@@ -34,6 +39,7 @@ class _Cursor(msgspec.Struct, frozen=True):
     # The OSTs that have been down since the first cut. No snapshot has provided their files.
     unread_targets: list[str] = []
     repair_state: str = ""  # From before the snapshot. Empty in a cursor of an older release.
+    write_states: dict[str, str] = {}  # Likewise, by MDT.
 
     def get_base_name(self, target: str) -> str | None:
         """Return the snapshot up to which the changes of an OST are listed, if there is any."""
@@ -56,7 +62,7 @@ class ChangeTracker:
         self, cursor: bytes | None, snapshot_name: str, barrier: LustreBarrier
     ) -> UnloggedChanges:
         targets, omitted = barrier.targets, barrier.unavailable_servers
-        create_cursor = functools.partial(self._create_cursor, snapshot_name, barrier.repair_state)
+        create_cursor = functools.partial(self._create_cursor, snapshot_name, barrier)
         if not cursor:
             start = _Cursor("", [], unread_targets=omitted)
             return UnloggedChanges(BitMap64(), create_cursor(start, targets, omitted))
@@ -65,7 +71,10 @@ class ChangeTracker:
         unlisted_targets = {*rolled_back, *start.unread_targets}
         storage_targets = (t for t in targets if t.startswith("OST") and t not in unlisted_targets)
         base_names = {target: start.get_base_name(target) for target in storage_targets}
-        base_names |= self._get_metadata_bases(start, rolled_back)  # For Data-on-MDT.
+        # An MDT's stream has all its changed inodes, and is read here only for Data-on-MDT.
+        states = read_write_states(self._router)
+        unwritten_targets = [t for t in states if states[t] == start.write_states.get(t)]
+        base_names |= self._get_metadata_bases(start, rolled_back + unwritten_targets)
         fids, failed = self._list_changes(messages.ListWrittenFiles, base_names, snapshot_name)
         targets = [target for target in targets if target not in failed]
         return UnloggedChanges(
@@ -80,7 +89,7 @@ class ChangeTracker:
     def _create_cursor(
         self,
         snapshot_name: str,
-        repair_state: str,
+        barrier: LustreBarrier,
         previous: _Cursor,
         targets: Collection[str],
         omitted_targets: Collection[str],
@@ -102,7 +111,8 @@ class ChangeTracker:
             metadata_targets,
             generation,
             unread_targets,
-            repair_state,
+            barrier.repair_state,
+            barrier.write_states,
         )
         return encode_msgpack(cursor)
 
@@ -166,9 +176,10 @@ class ChangeTracker:
             return self._read_stream(request_type(target, self._consumer, base_names[target], name))
 
         parts, failed_targets, is_complete = [], [], True
-        replies = self._router.map_targets(read_stream, base_names)
-        for target, fids in zip(base_names, replies, strict=True):
-            if fids is not None:
+        calls = {target: self._router.submit_call(read_stream, target) for target in base_names}
+        self._wait_for_streams(calls)
+        for target, call in calls.items():
+            if (fids := call.result()) is not None:
                 parts.append(fids)
             elif target in self._retry_times:
                 failed_targets.append(target)
@@ -176,6 +187,17 @@ class ChangeTracker:
                 logger.error("changes on a target are unknown", extra={"target": target})
                 is_complete = False
         return union_bitmaps(parts) if is_complete else None, failed_targets
+
+    def _wait_for_streams(self, calls: dict[str, Future[BitMap64 | None]]) -> None:
+        """After a long outage, a stream can take longer than the coordinator's stall timeout."""
+        byte_counts: dict[str, int] = {}
+        while pending := wait(calls.values(), _PROGRESS_INTERVAL_SECONDS).not_done:
+            targets = [target for target, call in calls.items() if call in pending]
+            with suppress(FidsyncError):  # The stream's own call ends with the same error.
+                counts = self._router.call_targets(targets, messages.CountStreamBytes)
+                previous, byte_counts = byte_counts, dict(zip(targets, counts, strict=True))
+                if not byte_counts.items() <= previous.items():
+                    report_progress()
 
     def _read_stream(
         self, request: messages.ListChangedInodes | messages.ListWrittenFiles

@@ -158,6 +158,12 @@ class GetRepairState(Request[str]):
     target: Target
 
 
+class GetWriteState(Request[str]):
+    """Two replies are equal only if no request has changed Data-on-MDT between them."""
+
+    target: Target
+
+
 class ListOpenFiles(Request[BitMap64]):
     target: Target
 
@@ -254,6 +260,12 @@ class ListWrittenFiles(Request[BitMap64 | None]):
     consumer: ConsumerName
     base_snapshot_name: SnapshotName | None
     snapshot_name: SnapshotName
+
+
+class CountStreamBytes(Request[int]):
+    """Returns how much the agent has read of the target's streams since it started."""
+
+    target: Target
 
 
 class ListObjectChanges(Request[ObjectChanges]):

@@ -9,6 +9,7 @@ from typing import Protocol, TypeVar
 
 from fidsync.source.lustre import messages
 from fidsync.source.lustre.agent import llapi
+from fidsync.source.lustre.agent.call_limits import raise_client_limits
 from fidsync.source.lustre.agent.files import MountedFiles
 from fidsync.source.lustre.agent.node import (
     Node,
@@ -90,6 +91,7 @@ class ClientService:
             if name not in self._readers:
                 self._unmount_client(name)  # A previous process may have deactivated the mount.
                 mount_device(device, self._mount_directory / name, "lustre", options)
+                raise_client_limits(file_system)
                 cancel_locks = functools.partial(_cancel_locks, file_system)
                 files = MountedFiles(
                     self._mount_directory / name, cancel_locks, request.omitted_targets

@@ -3,6 +3,7 @@
 import re
 import secrets
 import threading
+import time
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
@@ -34,6 +35,15 @@ REQUIRED_MASK = frozenset(
 _INDEX_PATTERN = re.compile(r"current.index: (\d+)")
 _REPAIR_PATTERN = re.compile(r"^(?:status|latest_start_time|success_count): (.*)", re.MULTILINE)
 _USER_PATTERN = re.compile(r"cl(\d+)(?:-(\S+))?\s+(\d+) \(\d+\)(?: mask=(\S*))?\s*")
+
+# The service that executes every write, truncation and `fallocate` of Data-on-MDT, and renames.
+_DATA_SERVICE = "mds/MDS/mdt_io"
+_WRITE_COUNTER_PATTERN = re.compile(
+    r"^(start_time|ost_write|ost_punch|ost_fallocate) +(\S+)", re.MULTILINE
+)
+_ACTIVE_COUNT_PATTERN = re.compile(r"^ +active: (\d+)", re.MULTILINE)
+_IDLE_POLL_COUNT = 50
+_IDLE_POLL_SECONDS = 0.002
 
 
 def parse_changelog_users(text: str) -> tuple[int, dict[str, ChangelogUser]]:
@@ -118,6 +128,17 @@ class MetadataService:
         values = " ".join(_REPAIR_PATTERN.findall(text))
         return secrets.token_hex() if "scanning" in values else values
 
+    def get_write_state(self, request: messages.GetWriteState) -> str:
+        """A reset of the counters changes their `start_time`. In doubt, the result is random."""
+        device_name = self._node.get_device_name(request.target)
+        # The service counts a request when it has ended, and a replay before it is executed.
+        status = read_parameter(f"mdt/{device_name}/recovery_status")
+        if re.match("status: (COMPLETE|INACTIVE)", status) and _wait_for_idle_service():
+            counters = dict(_WRITE_COUNTER_PATTERN.findall(_read_service_parameter("stats")))
+            if "start_time" in counters:
+                return f"{self._read_boot_id(device_name)} {counters}"
+        return secrets.token_hex()
+
     def list_open_files(self, request: messages.ListOpenFiles) -> BitMap64:
         exports = f"mdt/{self._node.get_device_name(request.target)}/exports"
         fids = BitMap64()
@@ -130,11 +151,14 @@ class MetadataService:
     def _read_state(self, target: str, consumer: str) -> ChangelogState:
         device_name = self._node.get_device_name(target)
         current_index, users = read_changelog_users(device_name)
-        # `instance` is the mount count that the MDT stores. It can repeat after a disk rollback.
-        boot_id = f"{read_parameter(f'mdt/{device_name}/instance')}-{self._kernel_boot_id}"
+        boot_id = self._read_boot_id(device_name)
         prefix = _get_registration_prefix(consumer)
         registrations = self._state.list_keys(messages.ListStateKeys(target, prefix))
         return ChangelogState(current_index, users.get(consumer), len(registrations), boot_id)
+
+    def _read_boot_id(self, device_name: str) -> str:
+        # `instance` is the mount count that the MDT stores. It can repeat after a disk rollback.
+        return f"{read_parameter(f'mdt/{device_name}/instance')}-{self._kernel_boot_id}"
 
     def _change_users(self, target: str, *arguments: str) -> None:
         run_tool("lctl", "--device", self._node.get_device_name(target), *arguments)
@@ -142,6 +166,20 @@ class MetadataService:
 
     def _commit_transactions(self, target: str) -> None:
         find_parameter(f"osd-zfs/{self._node.get_device_name(target)}/force_sync").write_text("1")
+
+
+def _read_service_parameter(name: str) -> str:
+    """Return an empty string if the parameter is absent, as without debugfs."""
+    return "".join(path.read_text() for path in find_parameters(f"{_DATA_SERVICE}/{name}"))
+
+
+def _wait_for_idle_service() -> bool:
+    """Return whether every request that was executing at the time of the call has ended."""
+    for _ in range(_IDLE_POLL_COUNT):
+        if set(_ACTIVE_COUNT_PATTERN.findall(_read_service_parameter("nrs_policies"))) == {"0"}:
+            return True
+        time.sleep(_IDLE_POLL_SECONDS)
+    return False
 
 
 def _get_registration_prefix(consumer: str) -> str:

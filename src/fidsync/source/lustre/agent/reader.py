@@ -1,15 +1,19 @@
 """Executes the requests for a mounted snapshot, with many files at a time.
 
 Each system call waits for a server, so threads overlap them. One interpreter can make only about
-30,000 such calls per second, so large requests are divided among processes.
+40,000 such calls per second, so large requests are divided among processes. Each process stays on
+one core: passing the GIL between cores would triple the CPU time of a call.
 """
 
 import functools
 import itertools
+import multiprocessing
 import os
 import secrets
+import threading
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import BrokenExecutor, Executor, ThreadPoolExecutor
+from multiprocessing.queues import SimpleQueue
 from typing import TypeVar
 
 from pyroaring import BitMap64
@@ -27,20 +31,22 @@ from fidsync.source_errors import BatchTooLargeError
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
-_PROCESS_COUNT = min(len(os.sched_getaffinity(0)) // 2, 16)
-_THREAD_COUNT = 16  # In each process.
-_ITEMS_PER_BATCH = 128
+_CORES = sorted(os.sched_getaffinity(0))[:24]  # One for each process.
+_THREAD_COUNT = 32  # In each process.
+_MIN_BATCH_ITEM_COUNT = 128  # Fewer items are read without a worker process.
+_ITEMS_PER_BATCH = 256
 _PAGE_ENTRY_COUNT = 50_000
 _DIRECTORIES_PER_ROUND = 2048
 _MAX_BUFFERED_ENTRY_COUNT = 1024  # A larger directory is listed again, as a stream.
 
 _threads = ThreadPoolExecutor(_THREAD_COUNT)
+_processes_lock = threading.Lock()
 
 
 class SnapshotReader:
     def __init__(self, files: MountedFiles) -> None:
         self._files = files
-        self._executor = ThreadPoolExecutor(2 * _THREAD_COUNT)
+        self._executor = ThreadPoolExecutor(max(_THREAD_COUNT, 2 * len(_CORES)))
         self._listings: dict[str, Generator[Entry]] = {}
 
     def close(self) -> None:
@@ -113,7 +119,7 @@ class SnapshotReader:
         self, method: Callable[[MountedFiles, ItemT], ResultT], items: Iterable[ItemT]
     ) -> Iterator[ResultT]:
         function, batches = functools.partial(method, self._files), _split_items(list(items))
-        if len(batches) < 2 or _PROCESS_COUNT < 2:
+        if sum(map(len, batches)) < _MIN_BATCH_ITEM_COUNT:
             return self._executor.map(function, itertools.chain(*batches))
         results = self._executor.map(functools.partial(_map_in_process, function), batches)
         return itertools.chain.from_iterable(results)
@@ -149,12 +155,22 @@ def _split_items(items: list[ItemT], size: int = _ITEMS_PER_BATCH) -> list[list[
 
 @functools.cache
 def _get_processes() -> Executor:
-    return create_process_pool(_PROCESS_COUNT, reduce_garbage_collection)
+    cores: SimpleQueue[int] = multiprocessing.get_context("spawn").SimpleQueue()
+    for core in _CORES:
+        cores.put(core)
+    return create_process_pool(len(_CORES), functools.partial(_initialize_process, cores))
+
+
+def _initialize_process(cores: "SimpleQueue[int]") -> None:
+    os.sched_setaffinity(0, [cores.get()])
+    reduce_garbage_collection()
 
 
 def _map_in_process(function: Callable[[ItemT], ResultT], items: Sequence[ItemT]) -> list[ResultT]:
+    with _processes_lock:  # A discarded second pool would lose its queue before its workers start.
+        processes = _get_processes()
     try:
-        return _get_processes().submit(_map_in_threads, function, items).result()
+        return processes.submit(_map_in_threads, function, items).result()
     except BrokenExecutor as error:
         _get_processes.cache_clear()
         raise UnreachableError("a worker process of the agent was killed") from error

@@ -23,6 +23,13 @@ _ZFS_MODULE_DIRECTORY = Path("/sys/module/zfs")
 _LABEL_FILE_SYSTEMS = {"selinuxfs", "smackfs"}  # Mounted while their security module is active.
 _MIN_VERSION = (2, 15)  # Older change log users have no name and no mask.
 
+# What limits the speed before each version of Lustre.
+_VERSION_COSTS = (
+    ((2, 16), "a snapshot's client can open only 7 files at a time on each MDT"),
+    ((2, 17), "the change log can halve the MDTs' peak rate of creations"),
+    ((2, 18), "every lookup by FID passes through MDT0000"),
+)
+
 # Parameter, effect of a value other than 0, and whether that effect is fatal.
 _ZERO_PARAMETERS = (
     ("mdt/{}/enable_dir_auto_split", "automatic directory splits are not supported", True),
@@ -50,6 +57,12 @@ def _check_metadata_target(node: Node, target: str, consumer: str) -> Iterator[S
     version = read_parameter("version")
     if _parse_version(version) < _MIN_VERSION:
         yield SetupProblem(f"{target} runs Lustre {version}", "upgrade to 2.15 or later")
+    elif _parse_version(version) < (2, 18) and target == ROOT_TARGET:
+        yield SetupProblem(
+            f"{target} runs Lustre {version}: {_describe_old_version(version)}",
+            "upgrade the servers, and the clients that have an agent, to 2.18 or later",
+            is_fatal=False,
+        )
     for template, effect, is_fatal in _ZERO_PARAMETERS:
         parameter = template.format(device_name)
         if (value := read_parameter(parameter)) != "0":
@@ -73,6 +86,12 @@ def _check_metadata_target(node: Node, target: str, consumer: str) -> Iterator[S
             )
 
 
+def _describe_old_version(version: str) -> str:
+    return "; ".join(
+        cost for fixed_version, cost in _VERSION_COSTS if _parse_version(version) < fixed_version
+    )
+
+
 def _check_dataset(node: Node, target: str) -> Iterator[SetupProblem]:
     dataset = node.get_dataset(target)
     effect = f"the changed objects of {target} cannot be mapped to files"
@@ -82,6 +101,13 @@ def _check_dataset(node: Node, target: str) -> Iterator[SetupProblem]:
         yield SetupProblem(
             f"{dataset} does not have xattr=sa: {effect}",
             f"run `zfs set xattr=sa {dataset}`, and rewrite its existing files with `lfs migrate`",
+        )
+    if target.startswith("OST") and version < (2, 3):
+        yield SetupProblem(
+            f"OpenZFS before 2.3 reads the spill blocks of {target} one at a time: on hard disks, "
+            "its stream can follow only a few scattered changes per second",
+            f"upgrade OpenZFS; `zfs set dnodesize=1k {dataset}` helps only for new objects",
+            is_fatal=False,
         )
     effects = {
         "zfs_send_unmodified_spill_blocks": effect,

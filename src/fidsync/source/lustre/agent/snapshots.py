@@ -4,17 +4,22 @@ These are the steps of `lctl snapshot_create` and `lctl snapshot_mount`. Running
 remote root shell, and leaves one command per target inside the barrier.
 """
 
+import functools
+import io
 import subprocess
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import IO, Any, TypeVar
 
 from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError
 from fidsync.rpc.cancellation import interrupt_on_cancellation
 from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent.call_limits import raise_server_limit
+from fidsync.source.lustre.agent.neighbors import NeighborFilter
 from fidsync.source.lustre.agent.node import (
     CommandError,
     Node,
@@ -38,6 +43,17 @@ T = TypeVar("T")
 # The agent neither lists nor destroys a snapshot or a bookmark without this prefix.
 _NAME_PREFIX = "fidsync."
 _PIPE_BYTES = 1 << 20  # One record.
+_BUFFER_BYTES = 64 << 10
+
+
+class _CountingReader(io.FileIO):
+    def __init__(self, descriptor: int, count_bytes: Callable[[int], None]) -> None:
+        super().__init__(descriptor, closefd=False)
+        self._count_bytes = count_bytes
+
+    def readinto(self, buffer: Any) -> int:
+        self._count_bytes(byte_count := super().readinto(buffer) or 0)
+        return byte_count
 
 
 class SnapshotService:
@@ -45,10 +61,16 @@ class SnapshotService:
         self._pools = pools
         self._node = node
         self._data_changes: dict[tuple[str, str], DataChanges] = {}  # By target and snapshot.
+        # By target and consumer.
+        self._neighbors: dict[tuple[str, str], NeighborFilter] = defaultdict(NeighborFilter)
+        self._stream_bytes: Counter[str] = Counter()  # By target.
 
     def create_snapshot(self, request: messages.CreateSnapshot) -> None:
         prefix = self._get_snapshot_prefix(request.target)
-        run_tool("zfs", "snapshot", prefix + request.snapshot_name)
+        # Setting the properties later would delay the mount by one more transaction group.
+        properties = self._get_name_properties(request.target, request.snapshot_name)
+        options = [f"-o{key}={value}" for key, value in properties.items()]
+        run_tool("zfs", "snapshot", *options, prefix + request.snapshot_name)
 
     def list_snapshots(self, request: messages.ListSnapshots) -> list[str]:
         return _list_names(self._get_snapshot_prefix(request.target))
@@ -59,9 +81,11 @@ class SnapshotService:
         with self._node.lock_for_mount(target, name), self._pools.use_pool(target):
             if not is_mounted(mount_path):
                 snapshot = self._require_snapshot(target, name)
-                run_tool("zfs", "set", *self._list_properties(request), snapshot)
+                if assignments := self._list_missing_properties(request, snapshot):
+                    run_tool("zfs", "set", *assignments, snapshot)
                 options = "rdonly_dev,nomgs" if target == ROOT_TARGET else "rdonly_dev"
                 mount_device(snapshot, mount_path, "lustre", options)
+                raise_server_limit(self._get_name_properties(target, name)["lustre:svname"])
 
     def destroy_snapshot(self, request: messages.DestroySnapshot) -> None:
         self._data_changes.pop((request.target, request.snapshot_name), None)
@@ -79,7 +103,10 @@ class SnapshotService:
 
     def list_written_files(self, request: messages.ListWrittenFiles) -> BitMap64 | None:
         is_storage = request.target.startswith("OST")
-        parse_stream = read_storage_changes if is_storage else read_data_on_mdt_changes
+        parse_stream = functools.partial(
+            read_storage_changes if is_storage else read_data_on_mdt_changes,
+            neighbors=self._neighbors[request.target, request.consumer],
+        )
         if not (changes := self._parse_stream(request, parse_stream)) or not changes.is_complete:
             return None
         # Only the newest cut can get a window. A target that fails over destroys no snapshot here.
@@ -88,6 +115,9 @@ class SnapshotService:
                 self._data_changes.pop(key, None)
         self._data_changes[request.target, request.snapshot_name] = changes
         return changes.fids
+
+    def count_stream_bytes(self, request: messages.CountStreamBytes) -> int:
+        return self._stream_bytes[request.target]
 
     def list_object_changes(self, request: messages.ListObjectChanges) -> messages.ObjectChanges:
         changes = self._data_changes.get((request.target, request.snapshot_name))
@@ -142,8 +172,11 @@ class SnapshotService:
             self._pools.interrupt_on_release(target, process.kill),
         ):
             assert process.stdout is not None and process.stderr is not None
+            reader = _CountingReader(
+                process.stdout.fileno(), lambda count: self._stream_bytes.update({target: count})
+            )
             try:
-                yield process.stdout
+                yield io.BufferedReader(reader, _BUFFER_BYTES)
             except CorruptDataError as error:
                 process.stdout.close()
                 self._node.get_dataset(target)
@@ -153,17 +186,19 @@ class SnapshotService:
             if process.wait():
                 raise StreamError(f"`{' '.join(arguments)}`: {process.stderr.read().decode()}")
 
-    def _list_properties(self, request: messages.MountSnapshot) -> list[str]:
-        """Return the target's Lustre properties, with the snapshot's file system name."""
-        dataset = self._node.get_dataset(request.target)
-        output = run_tool("zfs", "get", "-H", "-s", "local", "-o", "property,value", "all", dataset)
-        properties = dict(line.split("\t", 1) for line in output.splitlines())
-        file_system = self._node.get_snapshot_file_system(request.snapshot_name)
-        properties["lustre:fsname"] = file_system
-        properties["lustre:svname"] = f"{file_system}-{request.target}"
-        if "lustre:mgsnode" not in properties and MGS in self._node.list_targets():
-            properties["lustre:mgsnode"] = ",".join(run_tool("lctl", "list_nids").split())
-        return [f"{key}={value}" for key, value in properties.items() if key.startswith("lustre:")]
+    def _get_name_properties(self, target: str, snapshot_name: str) -> dict[str, str]:
+        file_system = self._node.get_snapshot_file_system(snapshot_name)
+        return {"lustre:fsname": file_system, "lustre:svname": f"{file_system}-{target}"}
+
+    def _list_missing_properties(self, request: messages.MountSnapshot, snapshot: str) -> list[str]:
+        """A snapshot inherits its target's other Lustre properties."""
+        options = "-H", "-s", "local,inherited", "-o", "property,value"
+        output = run_tool("zfs", "get", *options, "all", snapshot)
+        actual = dict(line.split("\t", 1) for line in output.splitlines())
+        expected = self._get_name_properties(request.target, request.snapshot_name)
+        if "lustre:mgsnode" not in actual and MGS in self._node.list_targets():
+            expected["lustre:mgsnode"] = ",".join(run_tool("lctl", "list_nids").split())
+        return [f"{key}={value}" for key, value in expected.items() if actual.get(key) != value]
 
     def _require_snapshot(self, target: str, name: str) -> str:
         prefix = self._get_snapshot_prefix(target)
