@@ -35,6 +35,7 @@ from fidsync.sender.members import SenderMembers
 from fidsync.sender.uplink import Uplink
 from fidsync.sender.worker import SenderState, TaskServer, WorkerReport
 from fidsync.source.interface import Source
+from fidsync.source.progress import progress_scope
 
 logger = logging.getLogger(__name__)
 
@@ -172,7 +173,11 @@ class Sender:
         is_cut_due = coordinator.sync_requests.wait_for_cut(delay_seconds)
         self._cycle_token = CancellationToken()
         try:
-            with self._cycle_lock, cancellation_scope(self._cycle_token):
+            with (
+                self._cycle_lock,
+                cancellation_scope(self._cycle_token),
+                progress_scope(self._progress.record_completion),
+            ):
                 self._load_controls()
                 self._check_coordinator()
                 if is_cut_due:

@@ -47,6 +47,9 @@ class Progress:
     _attempt: tuple[int, int] | None = None  # The plan's ID, and the number of those results.
     _attempt_time: float = 0.0
 
+    def record_completion(self) -> None:
+        self.completion_time = time.monotonic()
+
     def reset_timeout(self) -> None:
         self.completion_time, self.repeated_seconds, self._attempt = time.monotonic(), 0, None
 
