@@ -44,9 +44,11 @@ def test_check_passes_and_then_reports_each_fault(cluster):
 @pytest.mark.parametrize(
     ("times", "result", "share"),
     [
-        (CutTimes(1, 8), "ok", "0.8%"),
+        (CutTimes(0.2, 8), "ok", "0.8%"),
+        (CutTimes(1, 8), "ok", "3.6%"),
+        (CutTimes(1, 50), "ok", "1.0%"),
         (CutTimes(5, 40), "ok", "3.6%"),
-        (CutTimes(5, 100), "warning", "3.6%"),
+        (CutTimes(5, 100), "warning", "2.5%"),
     ],
 )
 def test_point_age_is_predicted_for_the_settings_of_init(tmp_path, times, result, share):

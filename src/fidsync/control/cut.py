@@ -35,6 +35,7 @@ T = TypeVar("T")
 
 _INTERVAL_MARGIN = 1.1  # The mean of past barriers underestimates the next one if load rises.
 _MIN_CLIPPED_INTERVAL_SECONDS = 10.0
+_MAX_MOUNT_SHARE = 0.5  # Of the interval. A window needs the rest for its data and its walk.
 _FAILED_BARRIER_BACKOFF_FACTOR = 3
 _MAX_CLOCK_SKEW_NS = 10 * 10**9
 _BUDGET_PERIOD_SECONDS = 900.0  # Frozen time that was not used for this long is not saved.
@@ -43,13 +44,13 @@ _MAX_TRIAL_AGE_NS = 3600 * 10**9
 
 
 def compute_cut_interval(
-    barrier_durations: Collection[float], settings: ReplicationConfig
+    barrier_durations: Collection[float], mount_seconds: float, settings: ReplicationConfig
 ) -> float:
     intervals = [duration / settings.max_frozen_fraction for duration in barrier_durations]
     # Unclipped, one slow barrier would mean minutes without a recovery point.
     limit = max(3 * statistics.median_low(intervals), _MIN_CLIPPED_INTERVAL_SECONDS)
     interval = _INTERVAL_MARGIN * statistics.fmean(min(value, limit) for value in intervals)
-    return max(interval, settings.min_interval_seconds)
+    return max(interval, mount_seconds / _MAX_MOUNT_SHARE, settings.min_interval_seconds)
 
 
 def format_trial_name(consumer: str, time_ns: int) -> str:
@@ -287,7 +288,8 @@ class SourceController:
         durations = (
             self._barrier_durations if len(self._barrier_durations) > 1 else [0, frozen_seconds]
         )
-        self.cut_interval_seconds = compute_cut_interval(durations, settings)
+        assert barrier is not None
+        self.cut_interval_seconds = compute_cut_interval(durations, barrier.mount_seconds, settings)
         self.next_cut_time = max(start_time + self.cut_interval_seconds, self._budget.due_time)
         return barrier
 

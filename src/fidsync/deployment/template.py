@@ -18,8 +18,9 @@ _LUSTRE_TIMEOUTS = {
     "max_barrier_timeout_seconds": 60.0,
     "lease_timeout_seconds": 15.0,
 }
-# With 400 OSTs, 1% would space cuts by 9 minutes. A barrier of up to 1.2 s freezes at most 1%.
-_LUSTRE_INTERVAL = {"min_interval_seconds": 120.0, "max_frozen_fraction": 0.04}
+# With 400 OSTs, 1% would space cuts by 9 minutes. A client resends a blocked request after 1 s,
+# so a shorter barrier costs it as much, and 1 s is 4% of the minimum interval.
+_LUSTRE_INTERVAL = {"min_interval_seconds": 25.0, "max_frozen_fraction": 0.04}
 
 
 def render_config(source_type: SourceType, repository: str, is_encrypted: bool = False) -> str:

@@ -39,7 +39,10 @@ def check_cut(config: Config) -> list[Finding]:
 
 def predict_point_age(times: CutTimes, config: Config) -> Finding:
     cut_seconds = sum(times)
-    interval = max(compute_cut_interval([times.barrier_seconds], config.replication), cut_seconds)
+    interval = compute_cut_interval(
+        [times.barrier_seconds], times.mount_seconds, config.replication
+    )
+    interval = max(interval, cut_seconds)
     loaded_interval = max(interval, cut_seconds / (1 - _WINDOW_SHARE))
     loaded_age = loaded_interval * (1 + _WINDOW_SHARE) + cut_seconds
     description = (

@@ -46,6 +46,7 @@ class LogState(msgspec.Struct, frozen=True):
 class _BarrierScope(msgspec.Struct, frozen=True, kw_only=True):
     # Configured names of the storage servers that are down, which the cut omits.
     unavailable_servers: list[str] = []
+    mount_seconds: float = 0.0  # How long earlier snapshots took to become readable, if known.
 
 
 class Barrier(_BarrierScope, frozen=True):

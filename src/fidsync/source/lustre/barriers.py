@@ -90,6 +90,7 @@ class BarrierController:
             scope.repair_state,
             scope.write_states,
             unavailable_servers=scope.omitted_targets,
+            mount_seconds=self._mounter.get_mount_seconds(),
         )
 
     def create_snapshot(self, name: str, barrier: LustreBarrier) -> None:

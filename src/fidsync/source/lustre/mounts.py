@@ -1,7 +1,9 @@
 """Starts a snapshot as a read-only file system. Every step is idempotent."""
 
+import statistics
 import threading
 import time
+from collections import deque
 from collections.abc import Sequence
 from concurrent.futures import Future
 
@@ -20,12 +22,19 @@ class SnapshotMounter:
         self._router = router
         self._lock = threading.Lock()
         self._mounts: dict[str, Future[None]] = {}
+        self._mount_durations: deque[float] = deque(maxlen=5)
+
+    def get_mount_seconds(self) -> float:
+        """Return the median duration of the last background mounts, or 0 before the first."""
+        return statistics.median_low(self._mount_durations.copy() or [0.0])
 
     def start_mount(self, name: str, omitted_targets: Sequence[str]) -> None:
         """Mount the snapshot in the background. A read repeats whatever fails."""
 
         def mount_snapshot() -> None:
+            start_time = time.monotonic()
             self._router.call_reachable_clients(self.mount_targets(name, omitted_targets))
+            self._mount_durations.append(time.monotonic() - start_time)
 
         self._router.executor.submit(mount_snapshot)
 
