@@ -1,7 +1,8 @@
-"""Measures the point age with Lustre's slow cuts, and the settings that `fidsync init` writes."""
+"""Measures the point age with Lustre's costs, and the settings that `fidsync init` writes."""
 
 import asyncio
 import contextlib
+import json
 import multiprocessing
 import sys
 import time
@@ -62,8 +63,10 @@ def run_benchmark(
     output_lifetime: Annotated[
         float, typer.Option(help="Seconds until an output's deletion.")
     ] = 20,
-    barrier_seconds: float = 5,
+    barrier_seconds: Annotated[float, typer.Option(help="Mean of the slowest pool.")] = 5,
     mount_seconds: float = 40,
+    costs: Annotated[str, typer.Option(help="Keys of source.lustre_costs, in JSON.")] = "{}",
+    min_interval: Annotated[float | None, typer.Option(help="If not that of `init`.")] = None,
     shards: int = 8,
     storage_nodes: int = 400,
     storage_processes: int = 4,
@@ -81,7 +84,7 @@ def run_benchmark(
         senders=nodes,
         receivers=nodes,
         source_settings={
-            "barrier_seconds": barrier_seconds,
+            "lustre_costs": {"slowest_pool_seconds": barrier_seconds} | json.loads(costs),
             "barrier_stops_storage": False,
             "snapshot_mount_seconds": mount_seconds,
         },
@@ -91,7 +94,8 @@ def run_benchmark(
         create_testbed(directory, options, source_roles=["mds", "link"]) as testbed,
         host_storage_servers(testbed.config, storage_processes),
     ):
-        testbed.update_settings({"replication": REPLICATION_SETTINGS})
+        interval = {"min_interval_seconds": min_interval} if min_interval else {}
+        testbed.update_settings({"replication": REPLICATION_SETTINGS | interval})
         testbed.set_retention(10)
         testbed.set_link(bytes_per_second=LinkSettings().bytes_per_second * rate / LAB_RATE)
         populate_files(testbed.config, replace(workload, mean_file_bytes=64), files)

@@ -93,6 +93,24 @@ class BaseConfig(Section, frozen=True):
     seed: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] = 0
 
 
+class LustreCosts(Section, frozen=True):
+    """What the simulator's adapter adds to resemble Lustre. See docs/simulator.md."""
+
+    slowest_pool_seconds: SecondsOrZero = 5.0
+    unfiltered_stream_count: Annotated[int, msgspec.Meta(ge=0)] = 2
+    reads_mdt_streams: bool = False
+    stream_objects_per_second: Count = 80_000
+    records_per_second: Count = 139_000
+    cancelled_records_per_second: Count = 20_000
+    call_seconds: Seconds = 0.0003
+    call_slot_count: Count = 127
+    calls_per_inode: Count = 7
+    calls_per_read: Count = 2
+    server_calls_per_second: Count = 116_000
+    agent_count: Count = 4
+    agent_inodes_per_second: Count = 40_000
+
+
 class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     identity: str
     metadata_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
@@ -104,6 +122,7 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     barrier_seconds: SecondsOrZero = 0.0  # Time to establish the barrier.
     snapshot_mount_seconds: SecondsOrZero = 0.0
     base: BaseConfig | None = None
+    lustre_costs: LustreCosts | None = None
 
     def __post_init__(self) -> None:
         if self.metadata_servers[0].retired:

@@ -18,6 +18,7 @@ from fidsync.sim import messages
 from fidsync.sim.database import Database
 from fidsync.sim.membership import ROOT_SERVER_ID, is_storage
 from fidsync.sim.messages import ExecuteBatch, FrozenState, ServerStats
+from fidsync.sim.metadata.call_queues import CallQueues, ReserveTime
 from fidsync.sim.metadata.reader import ShardReader
 from fidsync.sim.metadata.registry import Registry
 from fidsync.sim.metadata.shard import Shard
@@ -70,6 +71,7 @@ class MetadataService(Service):
             **super().get_handlers(),
             **self._state_store.get_handlers(),
             **self._registry_handlers,
+            ReserveTime: CallQueues().reserve_time,
             messages.GetLogState: self._get_log_state,
             messages.RenewLease: lambda request: self._renew_lease(request.client_id),
             messages.AllocateGeneration: lambda _: next(self._generations),
