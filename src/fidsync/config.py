@@ -99,14 +99,7 @@ class LustreCosts(Section, frozen=True):
     slowest_pool_seconds: SecondsOrZero = 5.0
     unfiltered_stream_count: Annotated[int, msgspec.Meta(ge=0)] = 2
     reads_mdt_streams: bool = False
-    stream_objects_per_second: Count = 80_000
-    records_per_second: Count = 139_000
-    cancelled_records_per_second: Count = 20_000
-    call_seconds: Seconds = 0.0003
     call_slot_count: Count = 127
-    calls_per_inode: Count = 7
-    calls_per_read: Count = 2
-    server_calls_per_second: Count = 116_000
     agent_count: Count = 4
     agent_inodes_per_second: Count = 40_000
 

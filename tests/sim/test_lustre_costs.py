@@ -32,13 +32,13 @@ def test_first_streams_report_the_neighbors_of_written_and_deleted_files(
     assert controller.take_cut("third", result.cut).unlogged_fids == BitMap64([fids[40]])
 
 
-def test_inode_reads_wait_for_the_call_slots(create_file_system, delays):
-    costs = {"call_slot_count": 2, "agent_count": 1, "call_seconds": 10.0, "calls_per_inode": 4}
-    file_system = create_file_system(1, 1, lustre_costs=costs)
+def test_inode_reads_wait_for_the_call_slots(create_file_system, delays, monkeypatch):
+    monkeypatch.setattr(lustre_costs, "_CALL_SECONDS", 10)
+    file_system = create_file_system(1, 1, lustre_costs={"call_slot_count": 2, "agent_count": 1})
     fid = file_system.client.write_file("/file", b"")
     SourceController(file_system.source, ReplicationConfig()).create_snapshot("name")
     assert len(file_system.source.open_snapshot("name").read_inodes(BitMap64([fid]))) == 1
-    assert delays[-1] == pytest.approx(20)
+    assert delays[-1] == pytest.approx(7 * 10 / 2)
 
 
 def test_reservations_of_one_queue_add_up():

@@ -1,7 +1,7 @@
 """Adds the delays and the superfluous FIDs of Lustre to the simulator's adapter.
 
-`LustreCosts` has the figures, and docs/simulator.md their origins. The simulator has no dnodes, so
-a block of them is a run of consecutive FIDs.
+docs/simulator.md has the origin of each figure. The simulator has no dnodes, so a block of them
+is a run of consecutive FIDs.
 """
 
 import random
@@ -29,6 +29,13 @@ _OBJECTS_PER_BLOCK = 32  # On an OST: 16 KiB of dnodes of 512 bytes.
 _INODES_PER_BLOCK = 16  # On an MDT, whose dnodes have 1 KiB.
 _RECORDS_PER_LOG_FILE = 64_767  # A clear deletes whole files, and single records of the last.
 _RECORDS_PER_READ = 200_000
+_RECORDS_PER_SECOND = 139_000  # Of one reader.
+_CANCELLED_RECORDS_PER_SECOND = 20_000
+_STREAM_OBJECTS_PER_SECOND = 80_000
+_CALL_SECONDS = 0.0003
+_CALLS_PER_INODE = 7  # To its MDT.
+_CALLS_PER_READ = 2
+_SERVER_CALLS_PER_SECOND = 116_000
 
 
 def add_neighbors(fids: BitMap64, block_size: int) -> BitMap64:
@@ -38,21 +45,20 @@ def add_neighbors(fids: BitMap64, block_size: int) -> BitMap64:
 
 
 class _Shard:
-    def __init__(self, shard: Shard, costs: LustreCosts) -> None:
+    def __init__(self, shard: Shard) -> None:
         self._shard = shard
-        self._costs = costs
         self._position = 0  # Of this process's last clear.
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._shard, name)
 
     def read_records(self, start_index: int, end_index: int) -> Buffer:
-        time.sleep(max(end_index - start_index, 0) / self._costs.records_per_second)
+        time.sleep(max(end_index - start_index, 0) / _RECORDS_PER_SECOND)
         return self._shard.read_records(start_index, end_index)
 
     def clear_records(self, consumer: str, end_index: int) -> None:
         record_count = min(max(end_index - self._position, 0), end_index % _RECORDS_PER_LOG_FILE)
-        time.sleep(record_count / self._costs.cancelled_records_per_second)
+        time.sleep(record_count / _CANCELLED_RECORDS_PER_SECOND)
         self._shard.clear_records(consumer, end_index)
         self._position = end_index
 
@@ -67,16 +73,16 @@ class _Snapshot:
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         inodes = self._snapshot.read_inodes(fids)  # First, because it waits for the mount.
-        self._source.wait_for_calls(fids, self._source.costs.calls_per_inode, len(fids))
+        self._source.wait_for_calls(fids, _CALLS_PER_INODE, len(fids))
         return inodes
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
         yield from self._snapshot.list_directories(fids)
-        self._source.wait_for_calls(fids, self._source.costs.calls_per_inode, len(fids))
+        self._source.wait_for_calls(fids, _CALLS_PER_INODE, len(fids))
 
     def read_data(self, ranges: pl.DataFrame) -> Buffer:
         data = self._snapshot.read_data(ranges)
-        self._source.wait_for_calls(to_bitmap(ranges["fid"]), self._source.costs.calls_per_read)
+        self._source.wait_for_calls(to_bitmap(ranges["fid"]), _CALLS_PER_READ)
         return data
 
     def list_changed_inodes(self, cursor: bytes, *omitted_shards: str) -> BitMap64 | None:
@@ -84,7 +90,7 @@ class _Snapshot:
             return None
         fids = add_neighbors(fids, _INODES_PER_BLOCK)
         object_count = max(map(len, self._source.split_fids(fids).values()))
-        time.sleep(object_count / self._source.costs.stream_objects_per_second)
+        time.sleep(object_count / _STREAM_OBJECTS_PER_SECOND)
         return fids
 
 
@@ -93,7 +99,7 @@ class LustreCostSource(SimulatorSource):
         super().__init__(config)
         self.costs = costs
         self._plain_shards = self.shards
-        self.shards = [cast(Shard, _Shard(shard, costs)) for shard in self.shards]
+        self.shards = [cast(Shard, _Shard(shard)) for shard in self.shards]
         self._cut_indexes: list[list[int]] = []  # Of the last two cuts.
         self._stream_count = 0
         self._random = random.Random()
@@ -107,8 +113,8 @@ class LustreCostSource(SimulatorSource):
     def wait_for_calls(self, fids: BitMap64, calls_per_fid: int, inode_count: int = 0) -> None:
         """Queue behind all other processes, at each MDT and at the agents' hosts."""
         costs, clients = self.costs, self._servers.clients
-        slot_rate = costs.agent_count * costs.call_slot_count / costs.call_seconds
-        call_rate = min(slot_rate, costs.server_calls_per_second)
+        slot_rate = costs.agent_count * costs.call_slot_count / _CALL_SECONDS
+        call_rate = min(slot_rate, _SERVER_CALLS_PER_SECOND)
         agent_seconds = inode_count / (costs.agent_count * costs.agent_inodes_per_second)
         calls = [(clients[0], ReserveTime("agents", agent_seconds))] if inode_count else []
         calls += [
@@ -142,7 +148,7 @@ class LustreCostSource(SimulatorSource):
             deleted_fids = BitMap64() if is_filtered else self._list_deleted_fids()
             fids = add_neighbors(changes.fids | deleted_fids, _OBJECTS_PER_BLOCK)
             object_count = len(fids) / len(self._source_config.storage_servers)
-            time.sleep(object_count / self.costs.stream_objects_per_second)
+            time.sleep(object_count / _STREAM_OBJECTS_PER_SECOND)
             if self.costs.reads_mdt_streams:
                 self.open_snapshot(snapshot_name).list_changed_inodes(cursor)
             if not is_filtered:
