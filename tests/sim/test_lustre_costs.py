@@ -41,6 +41,15 @@ def test_inode_reads_wait_for_the_call_slots(create_file_system, delays, monkeyp
     assert delays[-1] == pytest.approx(7 * 10 / 2)
 
 
+def test_reads_wait_for_the_mount_but_lists_of_changes_do_not(create_file_system, delays):
+    source = create_file_system(1, 1, lustre_costs={}, snapshot_mount_seconds=1000).source
+    (controller := SourceController(source, ReplicationConfig())).register_consumer()
+    controller.take_cut("second", controller.take_cut("first", None).cut)
+    assert max(delays) < 500
+    source.open_snapshot("second").list_links(BitMap64())
+    assert max(delays) > 500
+
+
 def test_reservations_of_one_queue_add_up():
     queues = CallQueues()
     delays = [queues.reserve_time(ReserveTime(name, 1000)) for name in ("a", "a", "b")]

@@ -31,9 +31,9 @@ async def run_server(config: Config, name: str) -> AsyncIterator[Service]:
     [server_id] = [key for key, other in map_server_ids(source).items() if other is node]
     # The thread that writes the log needs the GIL several times per commit.
     sys.setswitchinterval(0.0002)
-    database = Database(
-        Path(node.data_directory), format_label(source, node), source.snapshot_mount_seconds
-    )
+    # With `lustre_costs`, the adapter waits for the mount, which the lists of changes do not need.
+    mount_seconds = 0 if source.lustre_costs else source.snapshot_mount_seconds
+    database = Database(Path(node.data_directory), format_label(source, node), mount_seconds)
     async with aclosing(database):
         peers = Peers(database, config, server_id)
         service_class = StorageService if is_storage(server_id) else MetadataService

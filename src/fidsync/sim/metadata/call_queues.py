@@ -1,4 +1,4 @@
-"""The time that the replicator's processes together spend in a server's bounded call slots."""
+"""Delays that all of the replicator's processes share: bounded call slots, and mounts."""
 
 import time
 
@@ -18,6 +18,7 @@ class CallQueues:
 
     def reserve_time(self, request: ReserveTime) -> float:
         now = time.monotonic()
-        end_time = max(self._end_times.get(request.queue_name, now), now) + request.seconds
+        self._end_times = {name: end for name, end in self._end_times.items() if end > now}
+        end_time = self._end_times.get(request.queue_name, now) + request.seconds
         self._end_times[request.queue_name] = end_time
         return end_time - now

@@ -64,24 +64,36 @@ class _Shard:
 
 
 class _Snapshot:
-    def __init__(self, snapshot: Snapshot, source: "LustreCostSource") -> None:
+    def __init__(self, snapshot: Snapshot, name: str, source: "LustreCostSource") -> None:
         self._snapshot = snapshot
+        self._name = name
+        self._is_mounted = False
         self._source = source
 
+    @property
+    def _mounted(self) -> Snapshot:
+        if not self._is_mounted:
+            time.sleep(self._source.reserve_mount_time(self._name, 0))
+            self._is_mounted = True
+        return self._snapshot
+
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._snapshot, name)
+        def call_method(*arguments: Any) -> Any:
+            return getattr(self._mounted, name)(*arguments)
+
+        return call_method
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
-        inodes = self._snapshot.read_inodes(fids)  # First, because it waits for the mount.
+        inodes = self._mounted.read_inodes(fids)
         self._source.wait_for_calls(fids, _CALLS_PER_INODE, len(fids))
         return inodes
 
     def list_directories(self, fids: BitMap64) -> Iterator[pl.DataFrame]:
-        yield from self._snapshot.list_directories(fids)
+        yield from self._mounted.list_directories(fids)
         self._source.wait_for_calls(fids, _CALLS_PER_INODE, len(fids))
 
     def read_data(self, ranges: pl.DataFrame) -> Buffer:
-        data = self._snapshot.read_data(ranges)
+        data = self._mounted.read_data(ranges)
         self._source.wait_for_calls(to_bitmap(ranges["fid"]), _CALLS_PER_READ)
         return data
 
@@ -124,6 +136,10 @@ class LustreCostSource(SimulatorSource):
         ]
         time.sleep(max(self._servers.execute_calls(calls), default=0))
 
+    def reserve_mount_time(self, name: str, seconds: float) -> float:
+        """Prolong the mount of snapshot `name`, and return its remaining seconds."""
+        return self._servers.clients[0].call(ReserveTime(f"mount of {name}", seconds))
+
     def freeze(self, timeout_seconds: float) -> Barrier:
         barrier = super().freeze(timeout_seconds)
         return replace(barrier, mount_seconds=self._source_config.snapshot_mount_seconds)
@@ -131,6 +147,7 @@ class LustreCostSource(SimulatorSource):
     def create_snapshot(self, name: str, barrier: Barrier) -> None:
         self._wait_for_pools()
         super().create_snapshot(name, barrier)
+        self.reserve_mount_time(name, self._source_config.snapshot_mount_seconds)
         self._cut_indexes = [*self._cut_indexes[-1:], barrier.indexes]
 
     def destroy_snapshot(self, name: str) -> None:
@@ -138,7 +155,8 @@ class LustreCostSource(SimulatorSource):
         super().destroy_snapshot(name)
 
     def open_snapshot(self, name: str, unavailable_servers: Sequence[str] = ()) -> Snapshot:
-        return cast(Snapshot, _Snapshot(super().open_snapshot(name, unavailable_servers), self))
+        snapshot = super().open_snapshot(name, unavailable_servers)
+        return cast(Snapshot, _Snapshot(snapshot, name, self))
 
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
         changes = super().list_unlogged_changes(cursor, snapshot_name)
