@@ -20,7 +20,7 @@ DIRECTORY_TYPE = 20
 IDIF_SEQUENCES = range(0x100000000, 0x200000000)
 FID = struct.Struct("<QI")
 
-# Record types. Comparing with members of an enum would double the parser's time.
+# The values of `drr_type`.
 _BEGIN, _OBJECT, _FREE_OBJECTS, _WRITE, _FREE, _END, _SPILL = 0, 1, 2, 3, 4, 5, 7
 
 _RECORD_BYTES = 312
