@@ -377,3 +377,13 @@ def test_only_a_stream_that_advances_is_progress(lustre, monkeypatch):
         assert count_settled_reports() > report_count
         pipe.write(stream[2000:])
     assert result.result().unlogged_fids
+
+
+def test_ranges_of_a_file_on_an_unwritten_mdt_stay_known(lustre, tmp_path):
+    set_data_service(tmp_path)
+    name = take_cut(lustre, publish_cut(lustre, None).cut).cut.snapshot_name
+    parts = struct.pack("<II16xIHH", 0x0BD10BD0, 0x100, 32768, 0, 0), encode_plain_layout((0, 0x27))
+    layout = struct.pack("<I10xH16x", 0x0BD60BD0, 2)
+    layout += struct.pack("<IIQQII16x", 1, 0x10, 0, 32768, 128, 32)
+    layout += struct.pack("<IIQQII16x", 2, 0x10, 32768, 2**64 - 1, 160, 56) + b"".join(parts)
+    assert list_changed_ranges(lustre.source, lustre, name, layout) == [(32768, 32768)]

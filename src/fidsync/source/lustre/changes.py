@@ -4,7 +4,7 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from concurrent.futures import Future, wait
 from contextlib import suppress
 
@@ -28,6 +28,8 @@ _MDT_STREAM_ATTEMPT_COUNT = 3  # After these, the changes are unknown, which cos
 # The stream of a failed OST grows with each cut, so its attempts get a tenth of the time.
 _STREAM_BACKOFF_FACTOR = 10
 _PROGRESS_INTERVAL_SECONDS = 30.0
+
+_StreamRequest = messages.ListChangedInodes | messages.ListWrittenFiles
 
 
 class _Cursor(msgspec.Struct, frozen=True):
@@ -71,11 +73,17 @@ class ChangeTracker:
         unlisted_targets = {*rolled_back, *start.unread_targets}
         storage_targets = (t for t in targets if t.startswith("OST") and t not in unlisted_targets)
         base_names = {target: start.get_base_name(target) for target in storage_targets}
-        # An MDT's stream has all its changed inodes, and is read here only for Data-on-MDT.
+        base_names |= self._get_metadata_bases(start, rolled_back)  # For Data-on-MDT.
         states = read_write_states(self._router)
-        unwritten_targets = [t for t in states if states[t] == start.write_states.get(t)]
-        base_names |= self._get_metadata_bases(start, rolled_back + unwritten_targets)
-        fids, failed = self._list_changes(messages.ListWrittenFiles, base_names, snapshot_name)
+        unwritten_targets = {t for t in states if states[t] == start.write_states.get(t)}
+
+        def create_request(target: str) -> messages.ListWrittenFiles:
+            names = base_names[target], snapshot_name
+            return messages.ListWrittenFiles(
+                target, self._consumer, *names, is_unwritten=target in unwritten_targets
+            )
+
+        fids, failed = self._list_changes(base_names, create_request)
         targets = [target for target in targets if target not in failed]
         return UnloggedChanges(
             fids=None if failed else fids,
@@ -151,7 +159,10 @@ class ChangeTracker:
         self, start_cursor: bytes, snapshot_name: str, *omitted_targets: str
     ) -> BitMap64 | None:
         base_names = self._get_metadata_bases(_decode_cursor(start_cursor), omitted_targets)
-        return self._list_changes(messages.ListChangedInodes, base_names, snapshot_name)[0]
+        return self._list_changes(
+            base_names,
+            lambda t: messages.ListChangedInodes(t, self._consumer, base_names[t], snapshot_name),
+        )[0]
 
     def _select_newest(self, cursor: _Cursor) -> _Cursor:
         _, recorded = self._retained.read_version()
@@ -165,18 +176,11 @@ class ChangeTracker:
         return {t: start.snapshot_name if t in known_targets else None for t in targets}
 
     def _list_changes(
-        self,
-        request_type: type[messages.ListChangedInodes | messages.ListWrittenFiles],
-        base_names: dict[str, str | None],
-        name: str,
+        self, targets: Collection[str], create_request: Callable[[str], _StreamRequest]
     ) -> tuple[BitMap64 | None, list[str]]:
         """Return the changes, if they are known, and the OSTs that a failed stream has omitted."""
-
-        def read_stream(target: str) -> BitMap64 | None:
-            return self._read_stream(request_type(target, self._consumer, base_names[target], name))
-
         parts, failed_targets, is_complete = [], [], True
-        calls = {target: self._router.submit_call(read_stream, target) for target in base_names}
+        calls = {t: self._router.submit_call(self._read_stream, create_request(t)) for t in targets}
         self._wait_for_streams(calls)
         for target, call in calls.items():
             if (fids := call.result()) is not None:
@@ -199,9 +203,7 @@ class ChangeTracker:
                 if not byte_counts.items() <= previous.items():
                     report_progress()
 
-    def _read_stream(
-        self, request: messages.ListChangedInodes | messages.ListWrittenFiles
-    ) -> BitMap64 | None:
+    def _read_stream(self, request: _StreamRequest) -> BitMap64 | None:
         """Return None if the changes are unknown. A failed OST also gets a retry time."""
         target, start_time = request.target, time.monotonic()
         if start_time < self._retry_times.get(target, -math.inf):

@@ -260,6 +260,7 @@ class ListWrittenFiles(Request[BitMap64 | None]):
     consumer: ConsumerName
     base_snapshot_name: SnapshotName | None
     snapshot_name: SnapshotName
+    is_unwritten: bool = False  # The caller knows that the result is empty, so no stream is read.
 
 
 class CountStreamBytes(Request[int]):

@@ -140,8 +140,8 @@ class LustreCostSource(SimulatorSource):
         """Prolong the mount of snapshot `name`, and return its remaining seconds."""
         return self._servers.clients[0].call(ReserveTime(f"mount of {name}", seconds))
 
-    def freeze(self, timeout_seconds: float) -> Barrier:
-        barrier = super().freeze(timeout_seconds)
+    def freeze(self, timeout_seconds: float, snapshot_name: str | None = None) -> Barrier:
+        barrier = super().freeze(timeout_seconds)  # The snapshots must follow `_wait_for_pools`.
         return replace(barrier, mount_seconds=self._source_config.snapshot_mount_seconds)
 
     def create_snapshot(self, name: str, barrier: Barrier) -> None:

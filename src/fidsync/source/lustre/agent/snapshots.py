@@ -107,7 +107,10 @@ class SnapshotService:
             read_storage_changes if is_storage else read_data_on_mdt_changes,
             neighbors=self._neighbors[request.target, request.consumer],
         )
-        if not (changes := self._parse_stream(request, parse_stream)) or not changes.is_complete:
+        changes = (
+            DataChanges() if request.is_unwritten else self._parse_stream(request, parse_stream)
+        )
+        if not changes or not changes.is_complete:
             return None
         # Only the newest cut can get a window. A target that fails over destroys no snapshot here.
         for key in [key for key in list(self._data_changes) if key[0] == request.target]:
