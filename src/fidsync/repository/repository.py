@@ -17,6 +17,7 @@ from fidsync.repository.commits.chain import ManifestChain
 from fidsync.repository.commits.epochs import PRELOAD_EPOCH, PRELOAD_POINT_ID, accept_source
 from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.catalog import Catalog
+from fidsync.repository.format.envelope import store_fid_sets
 from fidsync.repository.format.manifest import (
     Manifest,
     Point,
@@ -70,6 +71,10 @@ class Repository:
             repository.chain.initialize()
         repository.chain.read_newest()
         return repository
+
+    def prefer_low_latency(self) -> None:
+        """Spend more requests on each lookup to wait for fewer. For a command that makes few."""
+        self.scanner.overlaps_tiers = self.store.url.startswith("s3://")
 
     def read_manifest(self) -> Manifest:
         """Return the newest manifest. It is durable, so the logs can be cleared up to it."""
@@ -151,9 +156,11 @@ class Repository:
         outputs = position, runs, stats, pending_changes or PendingChanges(), reserves_id
 
         def publish_outputs(manifest: Manifest) -> Manifest:
-            finish_checks()
             clock_ns = self.chain.read_clock()
-            return publication.publish_window(self.catalog, manifest, clock_ns, plan_id, *outputs)
+            result = publication.publish_window(self.catalog, manifest, clock_ns, plan_id, *outputs)
+            result = store_fid_sets(self.store, result)  # Beside the checks, like the new pages.
+            finish_checks()
+            return result
 
         return self.chain.commit(publish_outputs, is_tentative=True)
 
