@@ -97,7 +97,9 @@ shows the schedule and none of the limits on rates.
 |---|---|---|---|
 | 1 s; 10 s | 120 s, no filter, MDT streams, 7 slots | 146 s | 0.8% |
 | 1 s; 10 s | Present | 56 s | 4.3% in seven cuts |
-NEW5
+| 5 s; 40 s | Present | 205 s | 4.4% in three cuts |
 
 A first run of the second row, with 8 storage servers, gave 81 s. The simulator then listed changes only after the mount, which Lustre's streams do not need,
 and the profile now has its own mount. Its cuts were also about 50 s apart, which we did not explain: we had kept no log, and slow first barriers are the suspect.
+
+Both frozen shares exceed 4%. The runs are short, and begin just after the first cut, whose interval ignores its single barrier. No long run has checked the share.
