@@ -33,6 +33,11 @@ INVOCATIONS = [
         "--delay-seconds 0 --repeats 1",
         "JOB_COUNT = 8",
     ),
+    Invocation(
+        "benchmarks/verification.py",
+        "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
+        "--duration 1",
+    ),
     Invocation("benchmarks/failover.py", "--files 200"),
     Invocation(
         "benchmarks/large_repository.py",
@@ -84,6 +89,10 @@ INVOCATIONS = [
     ),
     Invocation("benchmarks/encryption.py", "--mebibytes 8 --repeats 1"),
     Invocation("benchmarks/failback_copy.py", "--files 200 --runs 1"),
+    Invocation(
+        "benchmarks/flagged_directories.py",
+        "--files 4000 --directories 2 --changes 400 --cap 50 --outages 1 --rate 100 --duration 1",
+    ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",
