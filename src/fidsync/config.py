@@ -93,6 +93,17 @@ class BaseConfig(Section, frozen=True):
     seed: Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)] = 0
 
 
+class LustreCosts(Section, frozen=True):
+    """What the simulator's adapter adds to resemble Lustre. See docs/simulator.md."""
+
+    slowest_pool_seconds: SecondsOrZero = 5.0
+    unfiltered_stream_count: Annotated[int, msgspec.Meta(ge=0)] = 2
+    reads_mdt_streams: bool = False
+    call_slot_count: Count = 127
+    agent_count: Count = 4
+    agent_inodes_per_second: Count = 40_000
+
+
 class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     identity: str
     metadata_servers: Annotated[list[SimulatorNodeConfig], msgspec.Meta(min_length=1)]
@@ -104,6 +115,7 @@ class SimulatorConfig(Section, frozen=True, tag="simulator", tag_field="type"):
     barrier_seconds: SecondsOrZero = 0.0  # Time to establish the barrier.
     snapshot_mount_seconds: SecondsOrZero = 0.0
     base: BaseConfig | None = None
+    lustre_costs: LustreCosts | None = None
 
     def __post_init__(self) -> None:
         if self.metadata_servers[0].retired:

@@ -4,18 +4,22 @@ import functools
 import logging
 import math
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
+from concurrent.futures import Future, wait
+from contextlib import suppress
 
 import msgspec
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.encoding import decode_msgpack, encode_msgpack
+from fidsync.errors import FidsyncError
 from fidsync.source.interface import StateStore, UnloggedChanges
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.barriers import LustreBarrier, read_repair_state
+from fidsync.source.lustre.barriers import LustreBarrier, read_repair_state, read_write_states
 from fidsync.source.lustre.messages import StreamError
 from fidsync.source.lustre.routing import Router
+from fidsync.source.progress import report_progress
 from fidsync.source.register import CasRegister
 
 logger = logging.getLogger(__name__)
@@ -23,6 +27,9 @@ logger = logging.getLogger(__name__)
 _MDT_STREAM_ATTEMPT_COUNT = 3  # After these, the changes are unknown, which costs a full walk.
 # The stream of a failed OST grows with each cut, so its attempts get a tenth of the time.
 _STREAM_BACKOFF_FACTOR = 10
+_PROGRESS_INTERVAL_SECONDS = 30.0
+
+_StreamRequest = messages.ListChangedInodes | messages.ListWrittenFiles
 
 
 class _Cursor(msgspec.Struct, frozen=True):
@@ -34,6 +41,7 @@ class _Cursor(msgspec.Struct, frozen=True):
     # The OSTs that have been down since the first cut. No snapshot has provided their files.
     unread_targets: list[str] = []
     repair_state: str = ""  # From before the snapshot. Empty in a cursor of an older release.
+    write_states: dict[str, str] = {}  # Likewise, by MDT.
 
     def get_base_name(self, target: str) -> str | None:
         """Return the snapshot up to which the changes of an OST are listed, if there is any."""
@@ -56,7 +64,7 @@ class ChangeTracker:
         self, cursor: bytes | None, snapshot_name: str, barrier: LustreBarrier
     ) -> UnloggedChanges:
         targets, omitted = barrier.targets, barrier.unavailable_servers
-        create_cursor = functools.partial(self._create_cursor, snapshot_name, barrier.repair_state)
+        create_cursor = functools.partial(self._create_cursor, snapshot_name, barrier)
         if not cursor:
             start = _Cursor("", [], unread_targets=omitted)
             return UnloggedChanges(BitMap64(), create_cursor(start, targets, omitted))
@@ -66,7 +74,16 @@ class ChangeTracker:
         storage_targets = (t for t in targets if t.startswith("OST") and t not in unlisted_targets)
         base_names = {target: start.get_base_name(target) for target in storage_targets}
         base_names |= self._get_metadata_bases(start, rolled_back)  # For Data-on-MDT.
-        fids, failed = self._list_changes(messages.ListWrittenFiles, base_names, snapshot_name)
+        states = read_write_states(self._router)
+        unwritten_targets = {t for t in states if states[t] == start.write_states.get(t)}
+
+        def create_request(target: str) -> messages.ListWrittenFiles:
+            names = base_names[target], snapshot_name
+            return messages.ListWrittenFiles(
+                target, self._consumer, *names, is_unwritten=target in unwritten_targets
+            )
+
+        fids, failed = self._list_changes(base_names, create_request)
         targets = [target for target in targets if target not in failed]
         return UnloggedChanges(
             fids=None if failed else fids,
@@ -80,7 +97,7 @@ class ChangeTracker:
     def _create_cursor(
         self,
         snapshot_name: str,
-        repair_state: str,
+        barrier: LustreBarrier,
         previous: _Cursor,
         targets: Collection[str],
         omitted_targets: Collection[str],
@@ -102,7 +119,8 @@ class ChangeTracker:
             metadata_targets,
             generation,
             unread_targets,
-            repair_state,
+            barrier.repair_state,
+            barrier.write_states,
         )
         return encode_msgpack(cursor)
 
@@ -141,7 +159,10 @@ class ChangeTracker:
         self, start_cursor: bytes, snapshot_name: str, *omitted_targets: str
     ) -> BitMap64 | None:
         base_names = self._get_metadata_bases(_decode_cursor(start_cursor), omitted_targets)
-        return self._list_changes(messages.ListChangedInodes, base_names, snapshot_name)[0]
+        return self._list_changes(
+            base_names,
+            lambda t: messages.ListChangedInodes(t, self._consumer, base_names[t], snapshot_name),
+        )[0]
 
     def _select_newest(self, cursor: _Cursor) -> _Cursor:
         _, recorded = self._retained.read_version()
@@ -155,20 +176,14 @@ class ChangeTracker:
         return {t: start.snapshot_name if t in known_targets else None for t in targets}
 
     def _list_changes(
-        self,
-        request_type: type[messages.ListChangedInodes | messages.ListWrittenFiles],
-        base_names: dict[str, str | None],
-        name: str,
+        self, targets: Collection[str], create_request: Callable[[str], _StreamRequest]
     ) -> tuple[BitMap64 | None, list[str]]:
         """Return the changes, if they are known, and the OSTs that a failed stream has omitted."""
-
-        def read_stream(target: str) -> BitMap64 | None:
-            return self._read_stream(request_type(target, self._consumer, base_names[target], name))
-
         parts, failed_targets, is_complete = [], [], True
-        replies = self._router.map_targets(read_stream, base_names)
-        for target, fids in zip(base_names, replies, strict=True):
-            if fids is not None:
+        calls = {t: self._router.submit_call(self._read_stream, create_request(t)) for t in targets}
+        self._wait_for_streams(calls)
+        for target, call in calls.items():
+            if (fids := call.result()) is not None:
                 parts.append(fids)
             elif target in self._retry_times:
                 failed_targets.append(target)
@@ -177,9 +192,18 @@ class ChangeTracker:
                 is_complete = False
         return union_bitmaps(parts) if is_complete else None, failed_targets
 
-    def _read_stream(
-        self, request: messages.ListChangedInodes | messages.ListWrittenFiles
-    ) -> BitMap64 | None:
+    def _wait_for_streams(self, calls: dict[str, Future[BitMap64 | None]]) -> None:
+        """After a long outage, a stream can take longer than the coordinator's stall timeout."""
+        byte_counts: dict[str, int] = {}
+        while pending := wait(calls.values(), _PROGRESS_INTERVAL_SECONDS).not_done:
+            targets = [target for target, call in calls.items() if call in pending]
+            with suppress(FidsyncError):  # The stream's own call ends with the same error.
+                counts = self._router.call_targets(targets, messages.CountStreamBytes)
+                previous, byte_counts = byte_counts, dict(zip(targets, counts, strict=True))
+                if not byte_counts.items() <= previous.items():
+                    report_progress()
+
+    def _read_stream(self, request: _StreamRequest) -> BitMap64 | None:
         """Return None if the changes are unknown. A failed OST also gets a retry time."""
         target, start_time = request.target, time.monotonic()
         if start_time < self._retry_times.get(target, -math.inf):
