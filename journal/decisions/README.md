@@ -34,6 +34,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [A full walk is a pipeline, and the initial sync avoids lookups](walk-pipeline.md)
 - [Range owners](range-owners.md)
 - [Barriers and tasks on 400 storage servers](storage-fan-out.md)
+- [Neighbors, MDT streams and call limits on Lustre](lustre-costs.md)
 
 ## Repository
 

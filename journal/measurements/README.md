@@ -14,6 +14,7 @@ Each entry gives a run or a check, its method and what it found.
 - [The window on separate machines, after steps 1 to 3](window-on-separate-machines.md)
 - [What each change of the window gains](window-steps-1-to-3.md)
 - [The window on separate machines, after steps 4 to 6](window-steps-4-to-6.md)
+- [Nine suspected mismatches at the lab's size](lustre-at-scale.md)
 
 ## Checks
 

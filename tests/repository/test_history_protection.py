@@ -203,7 +203,7 @@ def primary(create_module_cluster):
 def test_every_request_that_can_write_is_known():
     """A new one needs a test below."""
     reading_prefixes = ("Get", "List", "Lookup", "Find", "Hash", "Select", "Measure", "Check")
-    reading_prefixes += ("Load",)
+    reading_prefixes += ("Load", "Estimate")
     names = {kind.__name__ for kind in HANDLERS if not kind.__name__.startswith(reading_prefixes)}
     committing_names = {"OpenPlan", "Publish", "OpenBackfill", "CommitBackfill", "AddHold"}
     assert names == committing_names | {"PutObject", "ReplaceChunks", "ReduceTask"}
