@@ -330,6 +330,8 @@ def set_data_service(tmp_path, write_count=0, start_time=5, active_count=0):
         f"snapshot_time  {time.time()} secs.nsecs\nstart_time  {start_time}.0 secs.nsecs\n"
         f"req_waittime  {time.time_ns()} samples\nost_write  {write_count} samples [usecs] 1 2 3\n"
     )
+    directory.with_name("mdt").mkdir(exist_ok=True)
+    (directory.with_name("mdt") / "stats").write_text("start_time  5.0 secs.nsecs\n")
 
 
 @pytest.mark.parametrize("change", [{"write_count": 1}, {"start_time": 6}, {"active_count": 1}])

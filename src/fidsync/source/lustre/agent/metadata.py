@@ -36,8 +36,9 @@ _INDEX_PATTERN = re.compile(r"current.index: (\d+)")
 _REPAIR_PATTERN = re.compile(r"^(?:status|latest_start_time|success_count): (.*)", re.MULTILINE)
 _USER_PATTERN = re.compile(r"cl(\d+)(?:-(\S+))?\s+(\d+) \(\d+\)(?: mask=(\S*))?\s*")
 
-# The service that executes every write, truncation and `fallocate` of Data-on-MDT, and renames.
+# The service that executes the writes, truncations and `fallocate` of Data-on-MDT, and renames.
 _DATA_SERVICE = "mds/MDS/mdt_io"
+_GENERAL_SERVICE = "mds/MDS/mdt"  # Executes the `fallocate` of clients before 2.17. Never idle.
 _WRITE_COUNTER_PATTERN = re.compile(
     r"^(start_time|ost_write|ost_punch|ost_fallocate) +(\S+)", re.MULTILINE
 )
@@ -134,8 +135,8 @@ class MetadataService:
         # The service counts a request when it has ended, and a replay before it is executed.
         status = read_parameter(f"mdt/{device_name}/recovery_status")
         if re.match("status: (COMPLETE|INACTIVE)", status) and _wait_for_idle_service():
-            counters = dict(_WRITE_COUNTER_PATTERN.findall(_read_service_parameter("stats")))
-            if "start_time" in counters:
+            counters = [_read_write_counters(name) for name in (_DATA_SERVICE, _GENERAL_SERVICE)]
+            if all("start_time" in values for values in counters):
                 return f"{self._read_boot_id(device_name)} {counters}"
         return secrets.token_hex()
 
@@ -168,15 +169,20 @@ class MetadataService:
         find_parameter(f"osd-zfs/{self._node.get_device_name(target)}/force_sync").write_text("1")
 
 
-def _read_service_parameter(name: str) -> str:
+def _read_write_counters(service: str) -> dict[str, str]:
+    return dict(_WRITE_COUNTER_PATTERN.findall(_read_service_parameter(service, "stats")))
+
+
+def _read_service_parameter(service: str, name: str) -> str:
     """Return an empty string if the parameter is absent, as without debugfs."""
-    return "".join(path.read_text() for path in find_parameters(f"{_DATA_SERVICE}/{name}"))
+    return "".join(path.read_text() for path in find_parameters(f"{service}/{name}"))
 
 
 def _wait_for_idle_service() -> bool:
     """Return whether every request that was executing at the time of the call has ended."""
     for _ in range(_IDLE_POLL_COUNT):
-        if set(_ACTIVE_COUNT_PATTERN.findall(_read_service_parameter("nrs_policies"))) == {"0"}:
+        policies = _read_service_parameter(_DATA_SERVICE, "nrs_policies")
+        if set(_ACTIVE_COUNT_PATTERN.findall(policies)) == {"0"}:
             return True
         time.sleep(_IDLE_POLL_SECONDS)
     return False

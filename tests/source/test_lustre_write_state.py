@@ -1,0 +1,67 @@
+"""The state that decides whether the stream of an MDT is read, on mock parameters."""
+
+import pytest
+
+from fidsync.source.lustre import messages
+from fidsync.source.lustre.agent import metadata
+from tests.source.test_lustre_agent import captured_node  # noqa: F401
+
+DATA_STATS, GENERAL_STATS = "mds/MDS/mdt_io/stats", "mds/MDS/mdt/stats"
+POLICIES = "mds/MDS/mdt_io/nrs_policies"
+
+
+def format_stats(start_time=100, **counts):
+    lines = [f"start_time                {start_time}.000000000 secs.nsecs"]
+    lines += [f"{name:25} {count} samples [usecs] 1 2 3 4" for name, count in counts.items()]
+    return "\n".join(lines)
+
+
+@pytest.fixture
+def read_state(captured_node, tmp_path, monkeypatch):  # noqa: F811
+    """Return a function that sets parameters, and returns the state of MDT0000."""
+    monkeypatch.setattr(metadata, "_IDLE_POLL_COUNT", 2)
+
+    def read_write_state(parameters):
+        for name, value in parameters.items():
+            (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / name).write_text(value)
+        return captured_node.handlers[messages.GetWriteState](messages.GetWriteState("MDT0000"))
+
+    stats = format_stats()
+    read_write_state({DATA_STATS: stats, GENERAL_STATS: stats, POLICIES: "    active: 0"})
+    return read_write_state
+
+
+def test_other_requests_keep_the_state(read_state):
+    stats = format_stats(ost_read=3, mds_reint_rename=4)
+    assert read_state({}) == read_state({DATA_STATS: stats, GENERAL_STATS: stats})
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        pytest.param(DATA_STATS, format_stats(ost_write=1), id="write"),
+        pytest.param(DATA_STATS, format_stats(ost_punch=1), id="truncation"),
+        pytest.param(DATA_STATS, format_stats(ost_fallocate=1), id="fallocate"),
+        pytest.param(GENERAL_STATS, format_stats(ost_fallocate=1), id="fallocate before 2.17"),
+        pytest.param(DATA_STATS, format_stats(start_time=101), id="reset of mdt_io"),
+        pytest.param(GENERAL_STATS, format_stats(start_time=101), id="reset of mdt"),
+        pytest.param("mdt/lab-MDT0000/instance", "8", id="remount"),
+    ],
+)
+def test_possible_write_changes_the_state(read_state, name, value):
+    assert read_state({}) != read_state({name: value})
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        (DATA_STATS, ""),
+        (GENERAL_STATS, ""),
+        (POLICIES, ""),
+        (POLICIES, "    active: 1"),
+        ("mdt/lab-MDT0000/recovery_status", "status: RECOVERING"),
+    ],
+)
+def test_unknown_state_equals_no_other(read_state, name, value):
+    assert read_state({name: value}) != read_state({})
