@@ -2,6 +2,7 @@
 
 import io
 import random
+import stat
 import struct
 from dataclasses import dataclass, replace
 
@@ -21,6 +22,7 @@ BLOCK_SIZE = 32
 class Dnode:
     version: int | None
     ctime: int = START_TIME - 10 * TIME_MARGIN_SECONDS
+    mode: int = stat.S_IFREG | 0o666
     size: int = 4096
     write_count: int = 0
     hole_count: int = 0
@@ -42,7 +44,7 @@ def encode_object(number, dnode, base):
     xattrs = {b"trusted.lma": bytes(8) + fid, b"trusted.fid": fid}
     xattrs |= {b"trusted.version": dnode.version.to_bytes(8, "little")} if dnode.version else {}
     xattrs |= {b"trusted.lov": dnode.layout} if dnode.layout else {}
-    bonus = struct.pack("<IH2xQQ72xQ64x", 0x2F505A, 1 << 10, 0o100666, dnode.size, dnode.ctime)
+    bonus = struct.pack("<IH2xQQ72xQ64x", 0x2F505A, 1 << 10, dnode.mode, dnode.size, dnode.ctime)
     spill_block = encode_xattrs(xattrs).ljust(512, b"\0")
     if dnode.has_obsolete_list:
         bonus, spill_block = bonus + spill_block, bytes(512)
@@ -173,3 +175,15 @@ def test_truncation_on_an_mdt_is_reported_if_the_inode_may_have_data(layout, is_
     target = Target(64, read_data_on_mdt_changes, layout=layout).settle_versions()
     target.change_dnode(0, size=0)
     assert target.take_cut() == ({0} if is_reported else set())
+
+
+@pytest.mark.parametrize(
+    "fields", [{"mode": stat.S_IFLNK | 0o777, "write_count": 1}, {}], ids=["symlink", "file"]
+)
+def test_version_of_a_migrated_inode_hides_no_truncation(fields):
+    """A migration copies the version, which is a transaction number of another MDT."""
+    target = Target(96, read_data_on_mdt_changes, layout=DATA_ON_MDT_HEADERS[0]).settle_versions()
+    target.change_dnode(40, version=10**9, **fields)
+    target.settle_versions()
+    target.change_dnode(0, size=0, ctime=5)
+    assert target.take_cut() == {0}

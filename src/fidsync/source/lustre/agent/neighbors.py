@@ -33,7 +33,7 @@ class _History:
 
 
 class NeighborFilter:
-    """Follows the streams of one target. It lacks a `settled_version` for the first two."""
+    """Follows the streams of one target. It has a `settled_version` two cuts after a write."""
 
     def __init__(self) -> None:
         self._histories: dict[int, _History] = {}  # By the GUID of the snapshot.
@@ -63,7 +63,9 @@ class StreamFilter:
             base_digest = self.base.digests.get(item.number)
             if digest == base_digest or (base_digest is None and self._precedes_base(item)):
                 return False
-        history.max_version = max(history.max_version, item.get_version() or 0)
+        # A migration copies a version from another MDT. It writes a symlink, but no regular file.
+        if item.is_written and item.is_regular_file():
+            history.max_version = max(history.max_version, item.get_version() or 0)
         history.digests.pop(item.number, None)
         history.digests[item.number] = digest
         if (count := len(history.digests)) > _MAX_DIGEST_COUNT:
@@ -76,10 +78,10 @@ class StreamFilter:
         self.history.digests.pop(item.number, None)
 
     def _precedes_base(self, item: StreamObject) -> bool:
-        version, latest_time = item.get_version(), item.get_latest_time()
+        version = item.get_version()
         return (
             version is not None
-            and latest_time is not None
             and version <= self.base.settled_version
-            and latest_time < self.base.creation_time - TIME_MARGIN_SECONDS
+            and item.is_regular_file()
+            and item.get_latest_time() < self.base.creation_time - TIME_MARGIN_SECONDS
         )

@@ -90,13 +90,17 @@ class StreamObject:
         is_known = len(value) == 8 and self.has_current_xattrs()
         return int.from_bytes(value, "little") if is_known else None
 
-    def get_latest_time(self) -> int | None:
-        """Return the latest of mtime, ctime and crtime, or None for an unknown bonus layout."""
+    def is_regular_file(self) -> bool:
+        """Return False also for an unknown bonus layout."""
         if len(self.bonus) < _ATTRIBUTES.size:
-            return None
-        magic, layout, mode, *times = _ATTRIBUTES.unpack_from(self.bonus)
+            return False
+        magic, layout, mode = _ATTRIBUTES.unpack_from(self.bonus)[:3]
         is_known = magic == _ATTRIBUTES_MAGIC and layout >> _HEADER_SIZE_SHIFT == 1
-        return max(times) if is_known and mode & ~0o7777 == stat.S_IFREG else None
+        return bool(is_known and mode & ~0o7777 == stat.S_IFREG)
+
+    def get_latest_time(self) -> int:
+        """Return the latest of mtime, ctime and crtime. Requires `is_regular_file`."""
+        return int(max(_ATTRIBUTES.unpack_from(self.bonus)[3:]))
 
     def add_interval(self, start: int, length: int) -> None:
         end = min(start + length, MAX_OFFSET)
