@@ -24,7 +24,19 @@ compared again after the recheck index. It is missed only if the clock is over a
 The highest version in the base snapshot is no safe limit. A transaction gets its number when it stops (`tgt_last_rcvd_update`), and one in the open
 group can stop before one in the group that is being closed. The limit is therefore that of the snapshot before the base.
 
-The history is in memory and keyed by the GUIDs in the streams, so a restart, a failover or a rollback only disables the filter for two streams.
+The first version took that maximum over all reported objects. `mdd_xattrs_migrate_prep` copies `trusted.version`, though, so one symlink
+renamed from an MDT with higher transaction numbers raised the limit, and left truncations to the clock. Only written regular files count now:
+their version is from the target's own write. We found this in the source and reproduced it in the model, not on Lustre.
+
+We found no simple way to remove the remaining dependence on clocks, which a request that waits for over an hour also meets:
+
+| Option | Verdict |
+|---|---|
+| Only digests | Exact, but every scattered change or deletion of an old file reports its neighbors again. |
+| Report objects whose mtime differs from their ctime | Misses `touch`, and reports every file that `rsync` or `tar` wrote. |
+| Compare the files of all time records in the next window too | Reads them twice, and still misses a request that waits for two cuts. |
+
+The history is in memory and keyed by the GUIDs in the streams, so a restart, a failover or a rollback only disables the filter until two streams after the next write.
 Keeping it in the cursor would have avoided that for the version, at the price of trusting a number across a rollback.
 
 | Check | Reported per changed file |
@@ -46,6 +58,11 @@ records is not filtered.
 | `md_stats` | A truncation is counted after its transaction, so a snapshot can have it before the counter does. |
 | The requests that the service `mdt_io` has begun | Renames use that service too. |
 | Its finished writes, truncations and `fallocate` calls, read once no request is active | Chosen |
+
+We had assumed that `mdt_io` executes every `fallocate`. `osc_fallocate_base` selects its portal only since 2.17 (`84889a19d1`), and ZFS
+punches holes since `bb2d6cf73b`. A hole from an older client therefore changed no counter. The state now has the counters of the service `mdt` too.
+That service is never idle, so such a call is still missed if its thread stalls from its transaction until after the snapshot and the thaw.
+Only mocks test this: the guest has no older client.
 
 The state from before the base's barrier must equal that after the new snapshot. Our first version sent no request to a skipped MDT. Its agent then
 answered "unknown" for the ranges, and an append to a large file with a Data-on-MDT component would have read all of it. The test on Lustre
