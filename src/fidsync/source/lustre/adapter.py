@@ -200,6 +200,8 @@ class LustreSource:
             self._list_other_targets(), lambda target: messages.DestroySnapshot(target, name)
         )
         self._barriers.snapshot_barriers.pop(name, None)
+        # A target that registers during the erasure would recreate a part of the configuration.
+        self._mounter.wait_for_mount(name)
         # The slot of a snapshot that only a returned server had may be in use again.
         if name in router.call_target(ROOT_TARGET, messages.ListSnapshots(ROOT_TARGET)):
             # The name stays listed, and so the caller retries, until the configuration is erased.

@@ -5,7 +5,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Sequence
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 
 from fidsync.errors import UnreachableError
 from fidsync.source.lustre import messages
@@ -47,6 +47,11 @@ class SnapshotMounter:
                 self._mounts[name] = mount
         mount.result()
         return messages.MountClient(name, sorted({*omitted_targets, *self._router.retired_targets}))
+
+    def wait_for_mount(self, name: str) -> None:
+        """Return when no `mount_targets` of the snapshot is running, whatever its outcome."""
+        if mount := self._mounts.get(name):
+            wait([mount])
 
     def _mount_targets(self, name: str, omitted_targets: Sequence[str]) -> None:
         router = self._router
