@@ -111,6 +111,26 @@ def test_ost_that_stops_accepting_objects_is_still_committed(root, lustre):
     assert len(os.listdir("/proc/self/fd")) <= descriptor_count
 
 
+@pytest.mark.parametrize("is_refusing", [False, True])
+def test_concurrent_commit_closes_no_descriptor_in_use(root, lustre, monkeypatch, is_refusing):
+    """The threads of a shared restore commit concurrently. Any `open` can reuse the number."""
+
+    def write_after_other_commit(descriptor, data, offset):
+        monkeypatch.setattr(os, "pwrite", pwrite)
+        inode_number = os.fstat(descriptor).st_ino
+        lustre.refusing_indexes.clear()
+        durability._commit_storage_target(root, 2)
+        assert os.fstat(descriptor).st_ino == inode_number
+        return pwrite(descriptor, data, offset)
+
+    pwrite = os.pwrite
+    durability.commit_targets(root)
+    lustre.refusing_indexes.update([2] * is_refusing)
+    monkeypatch.setattr(os, "pwrite", write_after_other_commit)
+    durability._commit_storage_target(root, 2)
+    assert lustre.committed_targets.count("OST0002") == 3
+
+
 def test_read_only_root_is_committed_through_its_staging_directory(tmp_path, root, monkeypatch):
     def commit_each_target(directory, *_counts):
         if directory == root:

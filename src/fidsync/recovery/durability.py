@@ -9,6 +9,7 @@ import errno
 import fcntl
 import os
 import secrets
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -26,6 +27,7 @@ _LL_IOC_LOV_SETSTRIPE = 0x4008669A
 _THREAD_COUNT = 32  # Each `fsync` waits for a commit.
 
 _kept_files: dict[tuple[int, int], int] = {}  # Descriptors, by device number and OST index.
+_kept_files_lock = threading.Lock()  # Without it, a descriptor can become that of any other file.
 
 
 def commit_targets(directory: int) -> None:
@@ -55,13 +57,15 @@ def _commit_storage_target(directory: int, index: int) -> None:
         fcntl.ioctl(descriptor, _LL_IOC_LOV_SETSTRIPE, encode_target_layout(index))
         key = os.fstat(descriptor).st_dev, index
         targets = Layout(os.getxattr(descriptor, "lustre.lov")).list_targets()
-        if f"OST{index:04x}" in targets:  # Lustre chooses another OST without an error.
-            if key in _kept_files:
-                os.close(_kept_files.pop(key))
-            _kept_files[key] = os.dup(descriptor)
-        committed_descriptor = _kept_files.get(key, descriptor)
-        os.pwrite(committed_descriptor, b"\0", 0)
-        os.fdatasync(committed_descriptor)
+        with _kept_files_lock:
+            if f"OST{index:04x}" in targets:  # Lustre chooses another OST without an error.
+                if key in _kept_files:
+                    os.close(_kept_files.pop(key))
+                _kept_files[key] = os.dup(descriptor)
+            elif key in _kept_files:
+                os.dup2(_kept_files[key], descriptor, inheritable=False)
+        os.pwrite(descriptor, b"\0", 0)
+        os.fdatasync(descriptor)
 
 
 @contextmanager
