@@ -67,3 +67,23 @@ def test_search_continues_across_commands_and_ends_with_the_change(model, output
     path.write_bytes(b"data")
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
     assert inspect_once() == point_id
+
+
+@pytest.mark.parametrize("granularity_ns", [100, 10**9])
+def test_times_that_the_destination_rounds_are_no_change(
+    model, run_command, output, monkeypatch, granularity_ns
+):
+    """Lustre, and ext4 with small inodes, store whole seconds."""
+
+    def set_rounded_times(*arguments, **options):
+        if "ns" in options:
+            options["ns"] = tuple(value - value % granularity_ns for value in options["ns"])
+        utime(*arguments, **options)
+
+    utime = os.utime
+    model[""].mtime_ns = 1_700_000_000_123_456_789
+    point_id = model.publish()
+    monkeypatch.setattr(os, "utime", set_rounded_times)
+    result = run_command("mirror", "--once", "--workers=1", output)
+    assert output.stat().st_mtime_ns != model[""].mtime_ns
+    assert f"equals point {point_id}" in result.stdout

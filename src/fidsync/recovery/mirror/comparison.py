@@ -41,6 +41,7 @@ from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.repository import Repository
 
 _DIRECTORIES_PER_TASK = 200
+_TIME_GRANULARITIES_NS = 1, 100, 10**3, 10**6, 10**9  # The destination rounds down to one of these.
 
 
 class Differences(msgspec.Struct):
@@ -179,7 +180,8 @@ def has_equal_status(path: bytes, inode: Inode, compares_owners: bool) -> bool:
             xattrs = {name: xattrs[name] for name in xattrs.keys() - ACL_NAMES}
     if stat.S_ISLNK(mode):
         mode = stat.S_IFLNK | stat.S_IMODE(status.st_mode)  # Linux cannot set it.
-    if (status.st_mode, status.st_mtime_ns) != (mode, inode.mtime_ns):
+    times = (inode.mtime_ns // unit * unit for unit in _TIME_GRANULARITIES_NS)
+    if status.st_mode != mode or status.st_mtime_ns not in times:
         return False
     if compares_owners and (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
         return False
