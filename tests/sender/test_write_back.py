@@ -97,3 +97,20 @@ def test_recent_writes_last_for_the_write_back_time_in_few_sets():
         assert all(fid > time_ns - 126 for fid in fids)
         assert len(recent_writes) <= 5
     assert not recent_writes
+
+
+def test_recent_writes_expire_after_the_clock_is_set_back():
+    write_back, fids = WriteBack(duration_ns=100, indexes={}), BitMap64([1])
+    recent_writes = write_back.update_recent_writes({}, 10**6, fids, BitMap64())
+    for time_ns, expected in [(1000, [fids]), (1099, [fids]), (1100, [])]:
+        recent_writes = write_back.update_recent_writes(
+            recent_writes, time_ns, BitMap64(), BitMap64()
+        )
+        assert list(recent_writes.values()) == expected
+
+
+def test_timeout_of_sync_names_the_write_back_time(create_cluster):
+    cluster = start_cluster(create_cluster, 600)
+    cut_at_once(cluster)
+    result = cluster.run("sync", "--timeout", 0.5, expected_exit_code=1)
+    assert "source.write_back_seconds = 600" in result.stderr

@@ -95,15 +95,19 @@ class _CoordinatorClient:
             Client(n.address, config.primary_tls) for n in config.senders
         )
         self._timeout_seconds = math.inf if timeout_seconds is None else timeout_seconds
+        self._write_back_seconds = config.source.write_back_seconds
         self._deadline = time.monotonic() + self._timeout_seconds
         self.sender = next(self._senders)
 
     def call(self, request: Request[ReplyT | None]) -> ReplyT:
         """Repeat `request` until its reply is not None."""
         warning_time = time.monotonic()
+        waits_for_caches = isinstance(request, Sync) and not request.keep_snapshot
+        flush_time = warning_time + self._write_back_seconds * waits_for_caches
         while time.monotonic() < self._deadline:
             if time.monotonic() - warning_time > _WARNING_INTERVAL_SECONDS:
-                logger.warning("waiting for a point: %s", escape_text(self._explain_delay()))
+                cause = self._explain_delay(flush_time)
+                logger.warning("waiting for a point: %s", escape_text(cause))
                 warning_time = time.monotonic()
             try:
                 if (reply := self.sender.call(request)) is not None:
@@ -111,13 +115,17 @@ class _CoordinatorClient:
             except (NotCoordinatorError, UnreachableError):
                 self.sender = next(self._senders)
                 time.sleep(_RETRY_INTERVAL_SECONDS)
-        raise SyncTimeoutError(
-            f"no recovery point within {self._timeout_seconds:g} s: {self._explain_delay()}"
-        )
+        cause = self._explain_delay(flush_time)
+        raise SyncTimeoutError(f"no recovery point within {self._timeout_seconds:g} s: {cause}")
 
-    def _explain_delay(self) -> str:
+    def _explain_delay(self, flush_time: float) -> str:
         with contextlib.suppress(UnreachableError):
             if (status := self.sender.call(GetSenderStatus())).is_coordinator:
+                if time.monotonic() < flush_time and not status.errors:
+                    return (
+                        "the cut waits for the writes that clients have cached "
+                        f"(source.write_back_seconds = {self._write_back_seconds:g})"
+                    )
                 return "; ".join(status.errors) or (
                     f"{status.activity or 'a window is in progress'}; "
                     "`fidsync status` shows what is pending"

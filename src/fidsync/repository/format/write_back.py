@@ -20,7 +20,8 @@ class WriteBack(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         generation_ns = self.duration_ns // _GENERATION_COUNT + 1
         generations = {}
         for time_ns, fids in old.items():
-            if added_fids and time_ns // generation_ns == cut_time_ns // generation_ns:
+            is_current = added_fids and time_ns // generation_ns == cut_time_ns // generation_ns
+            if is_current or time_ns > cut_time_ns:  # The clock can have been set back.
                 added_fids = added_fids | fids
             elif cut_time_ns - time_ns < self.duration_ns:
                 generations[time_ns] = fids
