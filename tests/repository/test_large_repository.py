@@ -8,7 +8,9 @@ import pytest
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
+from fidsync.errors import FidsyncError
 from fidsync.receiver import commits
+from fidsync.recovery.points.selector import PointSelector
 from fidsync.repository.format import catalog, fid_sets, pages
 from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.runs import encode_run
@@ -104,6 +106,17 @@ def test_scan_of_points_reads_ahead_but_fails_only_at_a_lost_page(paged_manifest
     assert [next(points) for _ in range(3 * PAGE_COUNT)][-1].point_id == 4
     with pytest.raises(ObjectMissingError, match=key):
         next(points)
+
+
+def test_search_by_time_reads_no_fid_set(paged_manifest, counted, counter):
+    """With cached writes, each point of a busy source has a large one."""
+    selector = PointSelector(time_text="1969-01-01T00:00:00Z")
+
+    def find_point():
+        with pytest.raises(FidsyncError):
+            selector.find_candidate(counted, paged_manifest)
+
+    assert len(list_rounds(counter, find_point)) == 2
 
 
 def test_page_stays_cached_only_while_a_manifest_refers_to_it(

@@ -50,7 +50,7 @@ def run_command(
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
         selector = PointSelector(allows_pending=True)
         view = selector.open_view(repository, manifest, [source_path], print_warning)
-        points = repository.catalog.list_points(manifest)
+        points = repository.catalog.list_points(manifest, omits_fid_sets=True)
         is_damaged = warn_of_damage(manifest, points[-1:], print_warning)
         usage = measure_usage(view, points, source_path, grouping, report_progress)
     if points[-1].unread_file_count:

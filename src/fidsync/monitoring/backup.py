@@ -241,7 +241,7 @@ class BackupObserver:
             return []
         older_points = (
             point
-            for point in self._repository.catalog.scan_points(manifest)
+            for point in self._repository.catalog.scan_points(manifest, omits_fid_sets=True)
             if point.is_complete and point.point_id < newest.point_id
         )
         points = itertools.chain([newest], older_points)

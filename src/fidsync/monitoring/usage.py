@@ -64,7 +64,7 @@ def _find_first_recent_point(repository: Repository, view: View) -> tuple[Point 
     """Also return the interval that the recent points cover, in nanoseconds."""
     end_time_ns, job = view.point.cut_time_ns, view.manifest.backfill
     first_point, row_count, interval_ns = None, 0, _SENT_INTERVAL_NS
-    for point in repository.catalog.scan_points(view.manifest):
+    for point in repository.catalog.scan_points(view.manifest, omits_fid_sets=True):
         age_ns = end_time_ns - point.first_cut_time_ns
         if age_ns > interval_ns or row_count > _MAX_SENT_ROW_COUNT or not point.plan_id:
             interval_ns = min(age_ns, interval_ns)

@@ -102,7 +102,7 @@ def _select_pending(view: View, directories: BitMap64) -> BitMap64:
 def _select_recent(
     repository: Repository, view: View, seconds: float, walk_point_id: int
 ) -> BitMap64:
-    points = repository.catalog.scan_points(view.manifest)
+    points = repository.catalog.scan_points(view.manifest, omits_fid_sets=True)
     if not (last_point := next(points, None)):  # Format 1 has none during initial sync.
         return BitMap64()
     start_clock_ns = last_point.clock_ns - seconds * 1e9

@@ -40,7 +40,7 @@ class PointSelector(NamedTuple):
         if self.point_id is not None:
             raise ConfigurationError("--point and --at cannot be combined")
         moment = parse_command_time(self.time_text)
-        return find_point_at(repository.catalog.scan_points(manifest), moment)
+        return find_point_at(repository.catalog.scan_points(manifest, omits_fid_sets=True), moment)
 
     def list_candidates(self, repository: Repository, manifest: Manifest) -> list[Point]:
         """Return the complete point that the options select, and the last partial one after it."""

@@ -189,7 +189,7 @@ def _count_pruned_points(restore: Restore) -> int:
 def _list_points(restore: Restore, time_text: str) -> list[Point]:
     """A bound that was pruned during an interruption moves outward to the next point."""
     first_id, last_id, *_ = restore.point_range or find_point_range(restore, time_text)
-    points = restore.repository.catalog.list_points(restore.manifest)
+    points = restore.repository.catalog.list_points(restore.manifest, omits_fid_sets=True)
     point_ids = [point.point_id for point in points]
     return points[
         max(bisect_right(point_ids, first_id) - 1, 0) : bisect_left(point_ids, last_id) + 1
@@ -433,7 +433,7 @@ def _list_earlier_points(restore: Restore, view: View, first: Point, fids: BitMa
     start_id = first.point_id
     for page in _scan_versions(view, INODES, fids):
         start_id = min([start_id, *page.remove(pl.col("deleted") | _LACKS_DATA)["point_id"]])
-    points = restore.repository.catalog.scan_points(restore.manifest)
+    points = restore.repository.catalog.scan_points(restore.manifest, omits_fid_sets=True)
     points = itertools.takewhile(lambda point: point.point_id >= start_id, points)
     return [p for p in points if p.epoch == first.epoch and p.point_id < first.point_id]
 

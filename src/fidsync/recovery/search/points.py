@@ -13,7 +13,7 @@ def list_points_since(
 ) -> list[Point]:
     """Return the point that was the newest at `time_text`, and those after it up to `last`."""
     moment, points = parse_command_time(time_text), []
-    for point in repository.catalog.scan_points(manifest):
+    for point in repository.catalog.scan_points(manifest, omits_fid_sets=True):
         if point.point_id <= last.point_id:
             points.append(point)
             if to_datetime(point.first_cut_time_ns) <= moment:

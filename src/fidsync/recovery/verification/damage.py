@@ -34,7 +34,7 @@ def describe_lost_rows(
     repository: Repository, manifest: Manifest, point_id: int | None
 ) -> list[Damage]:
     """Describe the lost runs that affect the point `point_id`, or with None any point."""
-    points, damages = repository.catalog.list_points(manifest), []
+    points, damages = repository.catalog.list_points(manifest, omits_fid_sets=True), []
     for record in manifest.damage:
         point_ids = [p.point_id for p in points if record.affects_point(p.epoch, p.point_id)]
         if record.pack_hashes is not None or not point_ids or point_id not in (None, *point_ids):

@@ -54,7 +54,7 @@ def add_damage(catalog: Catalog, manifest: Manifest, added: Iterable[Damage]) ->
         earlier = [item for item in records if item.table == damage.table]
         older_ids = (
             point.point_id
-            for point in catalog.scan_points(manifest)
+            for point in catalog.scan_points(manifest, omits_fid_sets=True)
             if point.is_complete and point.point_id < damage.min_point_id
             if not any(item.affects_point(point.epoch, point.point_id) for item in earlier)
         )

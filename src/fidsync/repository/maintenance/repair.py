@@ -250,7 +250,8 @@ def _select_unchanged_slices(
     """
     rows = rows.filter(epoch=view.point.epoch)
     frames = [_select_slices(view, rows.clear())]
-    for point in repository.catalog.scan_points(view.manifest) if rows.height else ():
+    points = repository.catalog.scan_points(view.manifest, omits_fid_sets=True)
+    for point in points if rows.height else ():
         if view.manifest.list_rollbacks(point.point_id, view.point_id):
             continue  # Data versions can repeat.
         has_point = pl.lit(point.point_id).is_between("point_id", "last_point_id")

@@ -242,7 +242,8 @@ def _hold_before_exclusion(repository: Repository, base: Point) -> None:
 
     def add_hold(manifest: Manifest) -> Manifest:
         point_id = repository.catalog.find_point(manifest, base.point_id).point_id
-        return add_automatic_hold(manifest, repository.catalog.scan_points(manifest), point_id)[0]
+        points = repository.catalog.scan_points(manifest, omits_fid_sets=True)
+        return add_automatic_hold(manifest, points, point_id)[0]
 
     repository.chain.commit(add_hold)
     repository.chain.duplicate_newest()

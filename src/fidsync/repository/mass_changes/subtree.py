@@ -145,7 +145,7 @@ class SubtreeComparison:
         """
         repository, manifest = self._repository, self._view.manifest
         max_id = point_id
-        for point in repository.catalog.scan_points(manifest):
+        for point in repository.catalog.scan_points(manifest, omits_fid_sets=True):
             if point.point_id <= max_id and point.epoch == self._base.point.epoch:
                 view = repository.open_view(manifest, point.point_id)
                 if (rows := view.read_rows(PENDING, fids).filter(length=0)).is_empty():

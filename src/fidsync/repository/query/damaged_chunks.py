@@ -67,7 +67,8 @@ def read_damaged_rows(
     )
     fids = union_bitmaps(to_bitmap(rows["fid"]) for rows in pages)
     is_selected = is_in_bitmap(fids)
-    states = {(point.epoch, point.point_id) for point in repository.catalog.list_points(manifest)}
+    retained_points = repository.catalog.list_points(manifest, omits_fid_sets=True)
+    states = {(point.epoch, point.point_id) for point in retained_points}
     states.add((manifest.epoch, manifest.last_point_id))
     points = pl.DataFrame(sorted(states), ["epoch", "last_point_id"], orient="row")
     frames = [CHUNKS.schema.to_frame().with_columns(last_point_id="point_id", epoch="point_id")]

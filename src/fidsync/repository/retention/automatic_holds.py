@@ -81,13 +81,11 @@ def hold_before_mass_change(
         is_continued = any(_is_continued(item, change) for item in changes)
         may_hold = not is_continued or hold_count < MAX_AUTOMATIC_HOLD_COUNT // 2
     if may_hold:
-        manifest, label = add_automatic_hold(
-            manifest, catalog.scan_points(manifest), point.point_id, version_point_id
-        )
+        points = catalog.scan_points(manifest, omits_fid_sets=True)
+        manifest, label = add_automatic_hold(manifest, points, point.point_id, version_point_id)
         for point_id in filter(get_point_ids(manifest).__contains__, other_point_ids):
-            manifest, _ = add_automatic_hold(
-                manifest, catalog.scan_points(manifest), point_id, version_point_id
-            )
+            points = catalog.scan_points(manifest, omits_fid_sets=True)
+            manifest, _ = add_automatic_hold(manifest, points, point_id, version_point_id)
     for index, earlier in enumerate(changes):
         if _is_continued(earlier, change) or (not may_hold and [earlier] == subtree_changes[-1:]):
             changes[index] = replace(
