@@ -19,6 +19,23 @@ enough. Without one, as after a failover, the whole window counts. Windows that 
 **Cost.** None while `write_back_seconds` is 0, the simulator's default. On Lustre, each `sync` takes 39 s longer, the coordinator calls each metadata server every 2 s,
 and a point with over about 1,000 scattered such files has one more FID set, which a listing of the points reads. None of that was measured on Lustre.
 
-**What remains.** Lustre's list of open files includes readers. A write-back can exceed the configured time. The records from before the first registration are unknown.
+A load of about 2,000 changes per second listed up to 16,700 files, in sets of up to 16 KB. For 40,000, synthetic sets of 217,000 FIDs and 445 KB were committed to a directory on tmpfs, in one run:
+
+| | Without sets | With sets |
+|---|---|---|
+| Sets that a manifest refers to | 0 | 36 |
+| Manifest | 23 KB | 30 KB |
+| CPU time of a commit, median and maximum | 1.4, 3.7 ms | 25, 54 ms |
+| CPU time of a first read | 7 ms | 62 ms |
+
+Each commit serializes and hashes every set again. With a cut per second, the points of one hour would have 1.6 GB of sets, in two copies.
+
+**Found by a model tester.** `--at`, `find`, `usage` and several scans of the receivers read the set of every point that they passed, one page after the other, and the page cache kept them.
+Only `points --json` still does. A set also outlived a clock that was set back, and `sync` blamed its wait on a window.
+
+That tester created files with 6 s of write-back while it killed senders, the receiver and metadata servers, with and without resync flags. All 3,187 times that a point had an empty
+file, it listed that file.
+
+**What remains.** On Lustre, no record shows an old file that is opened between the listing of open files and the barrier. Lustre's list of open files includes readers. A write-back can exceed the configured time. The records from before the first registration are unknown.
 
 **Tests.** `tests/sender/test_write_back.py`, on the simulator.

@@ -25,6 +25,9 @@ each OST open, and writes to that one if it gets no new one. Failing instead wou
 eviction of an idle client. It costs a descriptor per OST, and does not cover an OST that has refused since the first commit of the process.
 `test_ost_that_stops_accepting_objects_is_still_committed` checks it on a mock; it has not run on Lustre.
 
+A model tester found that the threads of a shared restore commit concurrently. One could close the kept file just before another wrote to its descriptor, whose number any
+other file could have by then. Each commit now writes only to its own descriptor (`test_concurrent_commit_closes_no_descriptor_in_use`).
+
 **Test.** `test_every_target_of_lustre_is_committed`, on a mock. In the guest, with `zfs_txg_timeout=600`, a script wrote one
 file on each MDT and OST, called `syncfs` and `commit_targets`, wrote two more, and called only `syncfs`. After a power failure
 the first two had their data, and the others were absent.

@@ -29,7 +29,8 @@ A sample by `FID_HASH % 16` was planned first, but the detector would have had t
 **Wrong guess.** A first test appended 3,000 bytes to 8,000, and passed without the fix: the simulator reports old bytes only if they are at most twice the new ones.
 
 **Check.** A variant of the simulation rounded the reported ranges to records and proved every file. 33 seeds of appends, overlapping writes and truncations trimmed 115 tails,
-and 25 seeds with random faults 3 more, without a violation.
+and 25 seeds with random faults 3 more, without a violation. On real processes, a model tester gave 40 sampled files appends after overwritten, truncated, rewritten and
+sparse tails, under a limit of 100 kB/s. All 10 complete points had the expected bytes.
 
 **What remains.** Short updates, files of up to 4 KiB, a source that reports no ranges, and windows above the limit.
 

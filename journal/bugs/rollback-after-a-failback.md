@@ -15,6 +15,8 @@ source which servers lack it, and stops if there is one. `failback --no-copy` ac
 
 **Cost.** One barrier per failback, and a second list of changes in the first cut.
 
-**What remains.** A storage server that the first cut omits is not checked. It has not run on Lustre.
+**What remains.** A storage server that the first cut omits is not checked. It has not run on Lustre. There, the failback's cursor has the same generation as the first
+published one, so its released bookmark looks lost if the repository then returns to the failback's commit (`tests/known_issues/test_failback_cursor.py`). Letting the published cursor
+win a tie would miss a real rollback whenever the last cursor before the failback is released late.
 
 **Test.** `tests/regressions/test_rollback_after_failback.py`.

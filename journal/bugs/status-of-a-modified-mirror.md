@@ -24,6 +24,8 @@ It repairs nothing and confirms each outdated signature with the backup, which a
 **Cost.** On one core of a busy machine, three passes over 50,000 empty files on tmpfs took 0.70 to 0.73 s, in steps of at most 0.27 s. At 5% of the time that is 3,500 entries
 per second, or about a week for 2 billion on a destination as fast.
 
+**A false alarm.** The root is always compared with the backup. On a destination that rounds times down, every `mirror --once` therefore exited with 3. The comparison now accepts a rounded time.
+
 **What remains.** A pass takes 20 times as long as `--check` with one worker, and a stopped mirror searches nothing. A batch is not divided, so a huge directory delays an update.
 
 **Tests.** `tests/recovery/test_mirror_inspection.py`.
