@@ -10,8 +10,16 @@ from fidsync.config import ReplicationConfig
 from fidsync.control.cut import FreezeBudget, SourceController, format_trial_name
 from fidsync.deployment.trial_cut import _measure_cut
 from fidsync.errors import UnreachableError
+from fidsync.rpc.cancellation import (
+    CancellationToken,
+    CancelledError,
+    cancellation_scope,
+    check_cancellation,
+)
+from fidsync.sim import messages
 from fidsync.source.factory import open_source
 from fidsync.source_errors import BarrierError
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -111,3 +119,55 @@ def test_snapshot_of_a_killed_check_is_destroyed_after_an_hour(source):
         source.thaw(barrier)
     create_controller(source).destroy_snapshots()
     assert source.list_snapshots() == names[:1]
+
+
+@pytest.mark.parametrize("is_trial", [False, True])
+def test_cut_waits_for_a_barrier_that_has_reached_only_a_storage_server(source, is_trial):
+    [server] = source._servers.storage_servers
+    generation = source._metadata_servers[0].call(messages.AllocateGeneration())
+    server.call(messages.FreezeAndSnapshot(other_name := f"other{generation}", generation, 60))
+
+    def thaw_both_barriers(barrier, thaw=source.thaw):
+        server.call(messages.Thaw(generation))
+        return thaw(barrier)
+
+    with mock.patch.object(source, "thaw", thaw_both_barriers):
+        if is_trial:
+            config = mock.Mock(replication=ReplicationConfig(barrier_timeout_seconds=5))
+            assert _measure_cut(source, config).barrier_seconds > 0
+        else:
+            controller = create_controller(source)
+            assert controller.take_cut(controller.generate_snapshot_name(), None).cut.indexes
+    source.destroy_snapshot(other_name)
+
+
+@pytest.mark.parametrize("method_name", ["create_snapshot", "thaw"])
+def test_cancelled_cut_thaws_the_source(source, method_name):
+    def cancel_and_call(*arguments):
+        token.cancel()
+        return method(*arguments)
+
+    method = getattr(source, method_name)
+    controller, token = create_controller(source), CancellationToken()
+    with (
+        mock.patch.object(source, method_name, cancel_and_call),
+        contextlib.suppress(CancelledError),
+        cancellation_scope(token),
+    ):
+        controller.take_cut(controller.generate_snapshot_name(), None)
+    assert source.thaw(source.freeze(60)) is not None
+
+
+def test_barrier_that_hangs_is_cancelled_after_its_timeout(source):
+    def cancel_and_hang(*_arguments):
+        token.cancel()
+        wait_until(check_cancellation)
+
+    settings = ReplicationConfig(barrier_timeout_seconds=0.05)
+    controller, token = SourceController(source, settings), CancellationToken()
+    with (
+        mock.patch.object(source, "freeze", cancel_and_hang),
+        pytest.raises(CancelledError),
+        cancellation_scope(token),
+    ):
+        controller.create_snapshot("name")

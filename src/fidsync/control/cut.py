@@ -21,6 +21,7 @@ from fidsync.control.flags import SummaryStore
 from fidsync.control.rollback import list_absent_rollbacks, record_cut, record_rollback
 from fidsync.control.segments import require_consumer
 from fidsync.repository.format.position import Cut
+from fidsync.rpc.cancellation import delay_cancellation
 from fidsync.source.interface import Barrier, Consumer, Shard, Source
 from fidsync.source_errors import (
     BarrierConflictError,
@@ -261,6 +262,11 @@ class SourceController:
             settings.barrier_timeout_seconds,
             min(3 * self._max_barrier_seconds, settings.max_barrier_timeout_seconds),
         )
+        # A cancelled call would omit the thaw, and clients would wait for the timeout.
+        with delay_cancellation(timeout_seconds):
+            return self._run_barrier(name, timeout_seconds)
+
+    def _run_barrier(self, name: str, timeout_seconds: float) -> Barrier:
         start_time = time.monotonic()
         barrier = frozen_seconds = None
         try:
@@ -287,7 +293,7 @@ class SourceController:
         durations = (
             self._barrier_durations if len(self._barrier_durations) > 1 else [0, frozen_seconds]
         )
-        self.cut_interval_seconds = compute_cut_interval(durations, settings)
+        self.cut_interval_seconds = compute_cut_interval(durations, self._settings)
         self.next_cut_time = max(start_time + self.cut_interval_seconds, self._budget.due_time)
         return barrier
 

@@ -61,7 +61,13 @@ def _measure_cut(source: Source, config: Config) -> CutTimes:
     name = format_trial_name(settings.consumer, time.time_ns())
     timeout_seconds = max(settings.barrier_timeout_seconds, settings.max_barrier_timeout_seconds)
     source.prepare_barrier()
-    barrier = retry_barrier_conflicts(lambda: source.freeze(timeout_seconds, name), timeout_seconds)
+    return retry_barrier_conflicts(
+        lambda: _measure_snapshot(source, name, timeout_seconds), timeout_seconds
+    )
+
+
+def _measure_snapshot(source: Source, name: str, timeout_seconds: float) -> CutTimes:
+    barrier = source.freeze(timeout_seconds, name)
     try:
         try:
             source.create_snapshot(name, barrier)

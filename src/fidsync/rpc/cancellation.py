@@ -66,6 +66,24 @@ def cancel_after(timeout_seconds: float) -> Iterator[None]:
         timer.cancel()
 
 
+@contextmanager
+def delay_cancellation(delay_seconds: float) -> Iterator[None]:
+    """Let the block continue for up to `delay_seconds` after an enclosing scope is cancelled."""
+    token = CancellationToken()
+
+    def start_timer() -> None:
+        timer = threading.Timer(delay_seconds, token.cancel)
+        timer.daemon = True
+        timer.start()
+
+    with interrupt_on_cancellation(start_timer):
+        previous = _active_tokens.set((token,))
+        try:
+            yield
+        finally:
+            _active_tokens.reset(previous)
+
+
 def check_cancellation() -> None:
     """Raise `CancelledError` if an enclosing scope is cancelled."""
     for token in _active_tokens.get():

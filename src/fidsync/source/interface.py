@@ -258,6 +258,7 @@ class Source(Protocol):
         """A name may end with 16 hexadecimal digits, an underscore and the number of a slot.
 
         Of the snapshots whose names differ only in those 16 digits, one is readable at a time.
+        After `BarrierConflictError`, no server has the snapshot, and the cut can be repeated.
         """
 
     def list_snapshots(self) -> list[str]:

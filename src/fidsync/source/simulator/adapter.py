@@ -31,7 +31,7 @@ from fidsync.sim.membership import is_storage
 from fidsync.source.interface import Barrier, Consumer, LogState, Shard, Snapshot, UnloggedChanges
 from fidsync.source.simulator.cursor import Cursor, encode_cursor
 from fidsync.source.simulator.servers import Servers
-from fidsync.source_errors import BarrierError
+from fidsync.source_errors import BarrierConflictError, BarrierError
 
 
 class _Barrier(Barrier, frozen=True):
@@ -172,10 +172,10 @@ class SimulatorSource:
 
     @contextlib.contextmanager
     def _undo_after_error(self, barrier: _Barrier) -> Iterator[None]:
-        """Thaw the servers that answer. A caller that repeats the cut can reuse the name."""
+        """Thaw the servers that answer. After a conflict, the caller can reuse the name."""
         try:
             yield
-        except FidsyncError:
+        except FidsyncError as error:
             thaw = messages.Thaw(barrier.generation)
             with contextlib.suppress(FidsyncError):  # A hung storage server must not delay this.
                 self._servers.call_servers(thaw, self._storage_names)
@@ -185,7 +185,7 @@ class SimulatorSource:
             with contextlib.suppress(FidsyncError):
                 if names:
                     self._servers.call_available_servers(thaw)
-                if names and not barrier.indexes:
+                if names and (isinstance(error, BarrierConflictError) or not barrier.indexes):
                     self.destroy_snapshot(names[0])
             raise
 
