@@ -43,6 +43,7 @@ class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
     promoted: bool
     is_adopting: bool = False
     accepts_rollback: bool = False
+    failback_cursor: bytes | None = None
     failback_count: int = 0
     position: ResumePosition | None
     plan: Plan | None
@@ -188,6 +189,29 @@ class LookupAncestors(Lookup[bytes]):
     """Return the links to `fids` and to their ancestors."""
 
     fids: BitMap64
+
+
+class BaseLinks(msgspec.Struct, frozen=True):
+    links: bytes
+    link_counts: bytes  # `LINK_COUNT_SCHEMA` rows, from the table `inodes`.
+
+
+class LookupLinks(Lookup[BaseLinks | None]):
+    """Return the links to `fids`, or None if the parent index is missing or unreadable."""
+
+    fids: BitMap64
+
+
+class EstimateEntryCount(Lookup[int | None]):
+    """Return an upper bound for `directories`, or None if the base has no parent index."""
+
+    directories: BitMap64
+
+
+class SelectLargeDirectories(Lookup[BitMap64]):
+    """Return those of `directories` whose listing is worth a task of its own. Only a hint."""
+
+    directories: BitMap64
 
 
 class CheckLinkCounts(Lookup[BitMap64]):
@@ -376,6 +400,7 @@ def summarize_manifest(manifest: Manifest) -> ReplicationState:
         promoted=manifest.promoted,
         is_adopting=manifest.adopted_point_id is not None,
         accepts_rollback=manifest.accepts_rollback,
+        failback_cursor=manifest.failback_cursor or None,
         failback_count=manifest.failback_count,
         position=position,
         plan=manifest.plan,

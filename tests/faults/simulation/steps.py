@@ -64,11 +64,13 @@ DIRECTED_FAULTS = {
     "stop_server_after_cut": 1,
     "repeat_log_writes": 5,
 }
+FLAG_FAULTS = {"exceed_cap": 8, "toggle_link_overflow": 1}
 # These do not change the directed runs either.
 ADDED_FAULTS = {
     "toggle_unlistable_directories": 2,
     "resync_deep_directory": 1,
     "toggle_unreadable_directories": 2,
+    **FLAG_FAULTS,
 }
 
 
@@ -112,7 +114,9 @@ class Simulation:
             replication=ReplicationConfig(**default_settings | settings),
             retention=RetentionConfig(keep_all_seconds, 0, 0),
             monitoring=MonitoringConfig(generator.choice([10, 300])),
-            source=SimpleNamespace(barrier_stops_storage=True, count_retired_shards=lambda: 0),
+            source=SimpleNamespace(
+                barrier_stops_storage=True, write_back_seconds=0, count_retired_shards=lambda: 0
+            ),
             paths=PathsConfig(),
             senders=[f"sender{index}" for index in range(sender_count)],
         )
@@ -320,6 +324,14 @@ class Simulation:
     def enforce_cap(self):
         for shard in self.source.shards:
             BacklogLimiter(shard, self._config.replication, True).enforce_cap()
+
+    def exceed_cap(self):
+        for _ in range(self._random.choice([4, 12])):
+            self._perform_action()
+        self.enforce_cap()
+
+    def toggle_link_overflow(self):
+        self.source.max_link_count = None if self.source.max_link_count else 1
 
     def move_excluded_directory(self):
         if not set(SHARED_DIRECTORIES).intersection(patterns := self._config.paths.exclude):

@@ -55,6 +55,8 @@ class Point(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     backup_time_ns: UInt63 | None = None  # The receiver's wall clock at `clock_ns`.
     plan_id: int = 0  # Of its window. No pack that was uploaded for this point has a lower ID.
     outage_ns: int = 0  # The part of `clock_ns` that passed without publication.
+    # Besides `open_fids`, the files that can lack writes that a client had cached at the cut.
+    unflushed_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
     exclude_patterns: list[str] = []
     unavailable_servers: list[str] = []
     unchecked_servers: list[str] = []  # See `ResumePosition`. With any, no path is exact.
@@ -65,6 +67,8 @@ class Point(ShardVector, frozen=True, kw_only=True, forbid_unknown_fields=True):
     later_file_count: int = 0
     later_bytes: int = 0
     unread_file_count: int = 0  # and after a job on this point, which copies only data.
+    # The `unlogged_cursor` of its first cut, if that is short. `verify --changed-since` uses it.
+    change_cursor: bytes | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_complete(self) -> bool:
@@ -138,6 +142,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     preload_identity: str | None = None  # The source that a failback is preloading data for.
     resumption_count: int = 0  # Of failbacks to the former primary, which keep the epoch.
     accepts_rollback: bool = False  # From such a failback without a copy to the next publication.
+    # From a failback with a copy to the next publication: the source's cursor after that copy.
+    failback_cursor: bytes | msgspec.UnsetType = msgspec.UNSET
     rollbacks: list[Rollback] = []
     position: ResumePosition | None = None
     entry_count: int = 0  # At `position`.

@@ -36,6 +36,7 @@ from fidsync.protocol.receiver import (
     ReduceResult,
     ReduceTask,
     SelectInodes,
+    SelectLargeDirectories,
 )
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.protocol.tasks import (
@@ -128,8 +129,7 @@ class WindowSteps:
         results = {id(task): result for task, result in self.run_tasks(tasks, len(tasks))}
         return [results[id(task)] for task in tasks]
 
-    def scan_logs(self) -> ScanResult:
-        """Return a result with exactly one dirty set."""
+    def create_scan_tasks(self) -> list[ScanTask]:
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
@@ -141,9 +141,18 @@ class WindowSteps:
             )
             for segment in split_range(indexes)
         ]
+        if write_back := self.plan.write_back:
+            tasks = [
+                replace(task, write_back_index=write_back.indexes.get(task.shard_name, 0))
+                for task in tasks
+            ]
         # Read the shards in turn, and the oldest records first, before the cap summarizes them.
         tasks.sort(key=lambda task: task.segment.start - task.window_range.start)
-        scan = ScanResult()
+        return tasks
+
+    def scan_logs(self) -> ScanResult:
+        """Return a result with exactly one dirty set."""
+        tasks, scan = self.create_scan_tasks(), ScanResult()
         for start in range(0, len(tasks) + 1, _MAX_BUFFERED_SCAN_RESULTS):
             batch = tasks[start : start + _MAX_BUFFERED_SCAN_RESULTS]
             scan = scan.merge_results(self.collect_results(batch))
@@ -303,9 +312,13 @@ class WindowSteps:
 
     def list_directories(self, directories: BitMap64, dangling_fids: BitMap64) -> ListResult:
         """Return the listing of the listable `directories`. It changes no entry."""
-        unlistable_fids = BitMap64()
+        unlistable_fids, large_fids = BitMap64(), BitMap64()
+        if len(directories) > 1:
+            large_fids = self.lookup(SelectLargeDirectories(directories))
         while True:
-            parts = self._partition_fids(directories - unlistable_fids, _DIRECTORIES_PER_TASK)
+            fids = directories - unlistable_fids
+            parts = self._partition_fids(fids & large_fids, (1, 1))
+            parts += self._partition_fids(fids - large_fids, _DIRECTORIES_PER_TASK)
             list_tasks = [ListTask(self.window, part, dangling_fids) for part in parts]
             listing = ListResult().merge_results(self.collect_results(list_tasks))
             if not listing.unlistable_fids:
