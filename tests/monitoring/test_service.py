@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from fidsync.config import read_settings
 from fidsync.sim.client import SimulatorClient
 from tests.support.waiting import wait_until
 
@@ -119,3 +120,30 @@ def test_nodes_poll_each_other_only_while_something_is_wrong(create_cluster):
     for node in nodes:
         wait_until(lambda node=node: not copies_status(node))
         wait_until(lambda node=node: sum_samples(node, "fidsync_alert{") > 0)
+
+
+@pytest.mark.parametrize("difference", ["objective", "nodes"])
+def test_node_copies_no_status_from_another_configuration(create_cluster, difference):
+    """The first node would hide an alert until its restart."""
+    settings = {"monitoring": {"poll_interval_seconds": 0.3}}
+    cluster = create_cluster(
+        settings, start=False, shards=1, storage_nodes=1, senders=3, receivers=1
+    )
+    node, senders = cluster.config.senders[1], read_settings(cluster.config_path)["senders"]
+    cluster.update_settings({"senders": senders[:2]})
+    cluster.start_nodes()
+    cluster.run("sync")
+    cluster.kill_node(node.name)
+    changes, alert_name = {
+        "objective": ({"monitoring": {"max_point_age_seconds": 1e-3}}, "point_stale"),
+        "nodes": ({"senders": senders}, "node_unreachable"),
+    }[difference]
+    cluster.update_settings(changes)
+    cluster.start_nodes(node.name)
+
+    def count_polls():
+        prefix = 'fidsync_call_seconds_count{request="GetSharedStatus"'
+        return sum(float(x.split()[-1]) for x in scrape_metrics(node) if x.startswith(prefix))
+
+    wait_until(lambda: count_polls() > 10)
+    assert f'fidsync_alert{{name="{alert_name}"}} 1.0' in scrape_metrics(node)

@@ -32,6 +32,9 @@ class StatusSharing:
         self._max_age_seconds = _MAX_AGE_POLL_COUNT * config.monitoring.poll_interval_seconds
         self._sample: tuple[Status, float] | None = None
         is_sender = node in config.senders
+        nodes = [*config.senders, *config.receivers] if is_sender else config.receivers
+        self._node_names = {item.name for item in nodes}
+        self._objective_seconds = config.monitoring.max_point_age_seconds
         first_node = (config.senders if is_sender else config.receivers)[0]
         client = Client(first_node.address, config.primary_tls if is_sender else config.backup_tls)
         self._probe = None if node == first_node else Probe(lambda: client.call(GetSharedStatus()))
@@ -53,4 +56,9 @@ class StatusSharing:
             return None
         self._probe.start_query()
         reply = self._probe.wait_for_result()
-        return None if isinstance(reply, FidsyncError) else reply
+        if reply is None or isinstance(reply, FidsyncError):
+            return None
+        # The first node may have yet to restart with a new configuration.
+        has_all_nodes = self._node_names <= {node.name for node in reply.status.nodes}
+        has_same_objective = reply.status.max_point_age_seconds == self._objective_seconds
+        return reply if has_all_nodes and has_same_objective else None
