@@ -34,7 +34,7 @@ def test_storage_snapshots_follow_the_freeze_of_all_metadata_servers(create_file
     """A snapshot could otherwise have the name of a checkpoint without its data."""
     file_system = create_file_system(shards=2, storage_nodes=1, barrier_stops_storage=False)
     handle = file_system.client.open("/file", os.O_WRONLY | os.O_CREAT)
-    barrier = file_system.source.freeze(30)
+    barrier = file_system.source.freeze(30, "name")
     file_system.client.write(handle, 0, b"data")
     file_system.source.create_snapshot("name", barrier)
     assert file_system.source.thaw(barrier)
