@@ -34,6 +34,11 @@ INVOCATIONS = [
         "JOB_COUNT = 8",
     ),
     Invocation(
+        "benchmarks/search.py",
+        "build {} --files 4000 --points 20 --changes 400 --processes 1"
+        " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
+    ),
+    Invocation(
         "benchmarks/verification.py",
         "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
         "--duration 1",
@@ -53,6 +58,7 @@ INVOCATIONS = [
         " && windows --count 2 --writes 200 && mix --duration 2 --phases 2 --rate 10",
         "FILES = {'small': (2, 1 << 17), 'large': (1, 1 << 21), 'header': (2, 4096)}",
     ),
+    Invocation("benchmarks/initial_sync.py", "--base-files 2000 --shards 2 --storage-nodes 1"),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
@@ -117,6 +123,11 @@ INVOCATIONS = [
         "{} --repeats 1",
         "INODES_PER_RUN = 1000; DIRECTORIES_PER_RUN = 200",
     ),
+    Invocation(
+        "benchmarks/restore.py",
+        "prepare {} --periods 11 && run {} shared compact --cores 1 --delay-seconds 0",
+        "FILES_PER_JOB = 1",
+    ),
     Invocation("benchmarks/roofline.py", "--files 200", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/simulator.py",
@@ -166,6 +177,7 @@ INVOCATIONS = [
         "--rows 20000 --windows 3 --nodes 1",
         "BUILD_FILES_PER_WINDOW = 2000; STEADY_FILES_PER_WINDOW = 200; LOOKUP_COUNT = 5",
     ),
+    Invocation("experiments/bulk_compaction.py", "--windows 3 --window-runs 4"),
     Invocation("experiments/history_lookups.py", "--versions 100 --files 2"),
     Invocation("experiments/chunking.py", constants="FILE_BYTES = 8 * MIB; GRID_SHAPE = (36, 72)"),
     Invocation("experiments/codec_choice.py", "docs/*.md"),
