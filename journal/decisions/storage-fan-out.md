@@ -44,5 +44,6 @@ Lustre's senders call agents, whose kernels call the storage servers, so that ad
 ## The budget
 
 A window that can be complete may send for as long as it covers. Only finished tasks report their bytes, so its first estimate was far too low, all tasks stopped after 3 s, and were then started again.
-It now assumes the rate of the previous window until that is refuted. A fixed limit of three budgets was tried too. It made the bursts of 23 tests complete, which is to say that a small file behind them
+It now assumes the rate of the previous window until the budget ends, for tasks of one budget each. At first such a task got the whole extension. A review then sent a burst
+after compressible data, and the window took 21.5 s in place of 4. The runs on separate machines precede that fix. A fixed limit of three budgets was tried too. It made the bursts of 23 tests complete, which is to say that a small file behind them
 waited up to 9 s in place of 3, and was removed.

@@ -42,15 +42,3 @@ def test_file_of_another_server_stays_exact_despite_lost_records(simulation, is_
         is_exact = test_outages.is_exact_without_server(simulation, other_name)
     with check_promise():
         assert is_exact
-
-
-@parametrize_trigger("was_fast", "a window extends its budget by the rate of compressible data")
-def test_window_that_cannot_complete_keeps_its_budget(simulation, was_fast):
-    simulation.finish_replication()
-    write_blocks(simulation, "burst", data_seed=1, block_count=60)
-    simulation.clock.advance_time(15)
-    simulation._coordinator._data_rate.bytes_per_second = 1e9 * was_fast
-    start_seconds = simulation.clock.read_seconds()
-    assert not simulation.run_cycle().last_point.is_complete
-    with check_promise():
-        assert simulation.clock.read_seconds() - start_seconds < 5

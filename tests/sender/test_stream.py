@@ -1,15 +1,19 @@
 """The order of a window's tasks, and when a backfill job follows, in the simulation."""
 
 import contextlib
+from unittest import mock
 
 import polars as pl
 import pytest
 
 from fidsync.changelog.ranges import MAX_FILE_BYTES
+from fidsync.config import ReplicationConfig
 from fidsync.protocol.receiver import OpenBackfill, ReplaceChunks
 from fidsync.protocol.tasks import ChunkTask, InodeTask
 from fidsync.sender.tasks.spans import SPAN_SCHEMA
+from fidsync.sender.window.budget import Budget, DataRate
 from fidsync.sender.window.pending import SpanQueue
+from fidsync.sender.window.stream import SpanStream
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
 from tests.faults.simulation.scheduler import LocalExecutor
@@ -131,24 +135,28 @@ def test_late_window_after_an_outage_needs_a_job_only_if_it_cannot_complete(
     assert request_types.count(OpenBackfill) == job_count
 
 
-# A chunk task that starts beside an inode task gets no extension.
-@pytest.mark.parametrize("simulation", [{"thresholds": {}}], indirect=True)
-@pytest.mark.parametrize(("previous_rate", "is_extended"), [(0, False), (1, False), (1e9, True)])
-def test_first_chunk_task_gets_the_extension_if_the_last_rate_suffices(
-    simulation, previous_rate, is_extended
+@pytest.mark.parametrize(
+    ("previous_rate", "now", "copied_bytes", "expected_deadline"),
+    [(0, 2, 0, 3), (1, 2, 0, 3), (100, 2, 0, 5), (100, 4, 10, 3), (0, 4, 50, 15)],
+)
+def test_previous_rate_extends_a_task_only_by_the_budget(
+    previous_rate, now, copied_bytes, expected_deadline
 ):
-    """Tasks would otherwise all stop at the end of the budget, and be started again."""
+    """Without it, all tasks would stop at the end of the budget, and be started again."""
+    budget = Budget(
+        ReplicationConfig(), 1, False, elapsed_seconds=15, data_rate=DataRate(previous_rate)
+    )
+    stream = SpanStream(mock.MagicMock(), budget)
+    stream._start_time, stream._deadline = 0, budget.data_seconds
+    stream._added_bytes, stream._copied_bytes = 100, copied_bytes
+    assert stream._extend_deadline(now) == expected_deadline
 
-    def record_task(original, executor, task):
-        tasks.append(task)
-        return original(executor, task)
 
-    tasks = []
-    write_blocks(simulation, "file", data_seed=1, block_count=6)
+def test_burst_after_a_fast_window_keeps_the_budget(simulation):
+    simulation.finish_replication()
+    write_blocks(simulation, "burst", data_seed=1, block_count=60)
     simulation.clock.advance_time(15)
-    simulation._coordinator._data_rate.bytes_per_second = previous_rate
-    with patch_function(LocalExecutor, "_execute_task", record_task):
-        simulation.run_cycle()
-    assert [type(task) for task in tasks].count(InodeTask) == 1
-    first_task = next(task for task in tasks if isinstance(task, ChunkTask))
-    assert (first_task.max_seconds > 10) == is_extended
+    simulation._coordinator._data_rate.bytes_per_second = 1e9
+    start_seconds = simulation.clock.read_seconds()
+    assert not simulation.run_cycle().last_point.is_complete
+    assert simulation.clock.read_seconds() - start_seconds < 5

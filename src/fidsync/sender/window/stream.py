@@ -162,17 +162,15 @@ class SpanStream:
     def _extend_deadline(self, now: float) -> float:
         """A job would cost a publication and two commits, and then share the link with windows."""
         late_deadline = self._deadline + self._budget.extension_seconds
-        return late_deadline if self._estimate_end_time(now) < late_deadline else self._deadline
-
-    def _estimate_end_time(self, now: float) -> float:
-        """Only finished tasks report their bytes, so this window's rate is too low at first."""
-        start_time, end_time = min(self._start_time, now), math.inf
-        if self._copied_bytes:
-            end_time = start_time + (now - start_time) * self._added_bytes / self._copied_bytes
-        if self._previous_rate:
-            expected_time = start_time + self._added_bytes / self._previous_rate
-            return min(expected_time, end_time) if now <= expected_time else end_time
-        return end_time
+        start_time = min(self._start_time, now)
+        capacity_seconds = late_deadline - start_time
+        if self._added_bytes * (now - start_time) < self._copied_bytes * capacity_seconds:
+            return late_deadline
+        # Only finished tasks report their bytes, so this window's rate is too low at first. The
+        # previous rate can be far too high, so a task that relies on it must report early.
+        if now < self._deadline and self._added_bytes < self._previous_rate * capacity_seconds:
+            return min(late_deadline, now + self._budget.data_seconds)
+        return self._deadline
 
     def _finish_task(self, task: ChunkTask, result: ChunkResult) -> None:
         self._running_count -= 1
