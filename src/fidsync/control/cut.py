@@ -21,6 +21,7 @@ from fidsync.control.flags import SummaryStore
 from fidsync.control.rollback import list_absent_rollbacks, record_cut, record_rollback
 from fidsync.control.segments import require_consumer
 from fidsync.repository.format.position import Cut
+from fidsync.rpc.cancellation import delay_cancellation
 from fidsync.source.interface import Barrier, Consumer, Shard, Source
 from fidsync.source_errors import (
     BarrierConflictError,
@@ -35,6 +36,7 @@ T = TypeVar("T")
 
 _INTERVAL_MARGIN = 1.1  # The mean of past barriers underestimates the next one if load rises.
 _MIN_CLIPPED_INTERVAL_SECONDS = 10.0
+_MAX_MOUNT_SHARE = 0.5  # Of the interval. A window needs the rest for its data and its walk.
 _FAILED_BARRIER_BACKOFF_FACTOR = 3
 _MAX_CLOCK_SKEW_NS = 10 * 10**9
 _BUDGET_PERIOD_SECONDS = 900.0  # Frozen time that was not used for this long is not saved.
@@ -43,13 +45,13 @@ _MAX_TRIAL_AGE_NS = 3600 * 10**9
 
 
 def compute_cut_interval(
-    barrier_durations: Collection[float], settings: ReplicationConfig
+    barrier_durations: Collection[float], mount_seconds: float, settings: ReplicationConfig
 ) -> float:
     intervals = [duration / settings.max_frozen_fraction for duration in barrier_durations]
     # Unclipped, one slow barrier would mean minutes without a recovery point.
     limit = max(3 * statistics.median_low(intervals), _MIN_CLIPPED_INTERVAL_SECONDS)
     interval = _INTERVAL_MARGIN * statistics.fmean(min(value, limit) for value in intervals)
-    return max(interval, settings.min_interval_seconds)
+    return max(interval, mount_seconds / _MAX_MOUNT_SHARE, settings.min_interval_seconds)
 
 
 def format_trial_name(consumer: str, time_ns: int) -> str:
@@ -262,6 +264,11 @@ class SourceController:
             settings.barrier_timeout_seconds,
             min(3 * self._max_barrier_seconds, settings.max_barrier_timeout_seconds),
         )
+        # A cancelled call would omit the thaw, and clients would wait for the timeout.
+        with delay_cancellation(timeout_seconds):
+            return self._run_barrier(name, timeout_seconds)
+
+    def _run_barrier(self, name: str, timeout_seconds: float) -> Barrier:
         start_time = time.monotonic()
         barrier = frozen_seconds = None
         try:
@@ -288,7 +295,10 @@ class SourceController:
         durations = (
             self._barrier_durations if len(self._barrier_durations) > 1 else [0, frozen_seconds]
         )
-        self.cut_interval_seconds = compute_cut_interval(durations, settings)
+        assert barrier is not None
+        self.cut_interval_seconds = compute_cut_interval(
+            durations, barrier.mount_seconds, self._settings
+        )
         self.next_cut_time = max(start_time + self.cut_interval_seconds, self._budget.due_time)
         return barrier
 

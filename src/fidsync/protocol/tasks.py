@@ -12,6 +12,7 @@ from fidsync.protocol.receiver import EntryKey, Predecessor
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.repository.format.position import Entry
 from fidsync.repository.format.rollback import RollbackProgress
+from fidsync.repository.format.runs import Run
 from fidsync.rpc.protocol import Request
 
 
@@ -90,6 +91,7 @@ class ListResult(WeightsResult, frozen=True):
     dangling_entries: list[Entry] = []  # Some of those that were omitted.
     dangling_parent_fids: BitMap64 = default_to_empty()  # The directories of all omitted entries.
     unlistable_fids: BitMap64 = default_to_empty()  # If there is one, the result has no entries.
+    suspect_fids: BitMap64 = default_to_empty()  # See `ListTask.checks_links`.
 
 
 class ListTask(Request[ListResult]):
@@ -98,6 +100,21 @@ class ListTask(Request[ListResult]):
     window: WindowId
     directories: BitMap64
     dangling_fids: BitMap64  # They have no inode, so their entries are omitted.
+    checks_links: bool = False  # Report the children whose links do not confirm their entries.
+
+
+class LinkResult(TaskResult, frozen=True):
+    mislinked_fids: BitMap64 = default_to_empty()  # They have a name that their links omit.
+    miscounted_fids: BitMap64 = default_to_empty()  # They have too many names.
+
+
+class LinkTask(Request[LinkResult]):
+    """Compare the snapshot's links to `fids` with their names once `runs` are added to the base."""
+
+    window: WindowId
+    fids: BitMap64
+    runs: list[Run]
+    ignored_directories: BitMap64  # See `CheckLinks`.
 
 
 class InodeResult(TaskResult, frozen=True):
@@ -142,6 +159,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     has_skipped_files: bool  # In the base.
     max_data_seconds: float  # Further small files are reported as spans.
     rollback: RollbackProgress | None = None  # Before this window.
+    expects_new_files: bool = False  # The base presumably lacks all `fids`.
 
     def add_unverified_fids(self, fids: BitMap64) -> "InodeTask":
         return replace(

@@ -46,6 +46,7 @@ class LogState(msgspec.Struct, frozen=True):
 class _BarrierScope(msgspec.Struct, frozen=True, kw_only=True):
     # Configured names of the storage servers that are down, which the cut omits.
     unavailable_servers: list[str] = []
+    mount_seconds: float = 0.0  # How long earlier snapshots took to become readable, if known.
 
 
 class Barrier(_BarrierScope, frozen=True):
@@ -271,6 +272,7 @@ class Source(Protocol):
         """A name may end with 16 hexadecimal digits, an underscore and the number of a slot.
 
         Of the snapshots whose names differ only in those 16 digits, one is readable at a time.
+        After `BarrierConflictError`, no server has the snapshot, and the cut can be repeated.
         """
 
     def list_snapshots(self) -> list[str]:
