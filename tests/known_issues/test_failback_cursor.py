@@ -1,6 +1,6 @@
 """An open bug of the cursor that ends a failback to Lustre. A mock has the bookmarks."""
 
-from types import SimpleNamespace
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
@@ -13,8 +13,14 @@ from tests.sender.test_lease import MemoryStateStore
 TRIGGER = pytest.param(1, marks=mark_known_issue("both cursors have the same generation"))
 
 
+@pytest.fixture
+def executor():
+    with ThreadPoolExecutor(1) as executor:
+        yield executor
+
+
 @pytest.mark.parametrize("publication_count", [0, TRIGGER, 2])
-def test_released_bookmark_of_a_failback_is_no_rollback(monkeypatch, publication_count):
+def test_released_bookmark_of_a_failback_is_no_rollback(monkeypatch, executor, publication_count):
     """The repository returns to the failback's commit after `publication_count` publications."""
 
     def call_target(_target, request):
@@ -28,11 +34,13 @@ def test_released_bookmark_of_a_failback_is_no_rollback(monkeypatch, publication
         return [call_target(target, create_request(target)) for target in targets]
 
     bookmarks, targets = [], [messages.ROOT_TARGET]
-    router = mock.Mock(metadata_targets=targets, map_targets=map, call_target=call_target)
+    router = mock.Mock(metadata_targets=targets, call_target=call_target)
+    router.submit_call = executor.submit
     router.call_targets = router.call_reachable_targets = call_targets
     router.list_targets.return_value = targets
     monkeypatch.setattr(changes, "read_repair_state", lambda _: "")
-    barrier = SimpleNamespace(targets=targets, unavailable_servers=[], repair_state="")
+    monkeypatch.setattr(changes, "read_write_states", lambda _: {})
+    barrier = mock.Mock(targets=targets, unavailable_servers=[], repair_state="", write_states={})
     tracker = changes.ChangeTracker(router, "fidsync", MemoryStateStore())
     tracker.release_cursors(cursor := tracker.list_data_changes(None, "before", barrier).cursor)
     failback_cursor = tracker.list_data_changes(None, "failback", barrier).cursor
