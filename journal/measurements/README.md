@@ -15,6 +15,7 @@ Each entry gives a run or a check, its method and what it found.
 - [What each change of the window gains](window-steps-1-to-3.md)
 - [The window on separate machines, after steps 4 to 6](window-steps-4-to-6.md)
 - [Nine suspected mismatches at the lab's size](lustre-at-scale.md)
+- [200 million files on separate machines](200-million-files.md)
 
 ## Checks
 
