@@ -33,7 +33,19 @@ INVOCATIONS = [
         "--delay-seconds 0 --repeats 1",
         "JOB_COUNT = 8",
     ),
+    Invocation(
+        "benchmarks/verification.py",
+        "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
+        "--duration 1",
+    ),
     Invocation("benchmarks/failover.py", "--files 200"),
+    Invocation(
+        "benchmarks/large_repository.py",
+        "commands --files 40000000 --delay 0 --repeats 1"
+        " && publish --files 2000000 --read-runs 10 --delay 0 --repeats 1"
+        " && collect --delay 0 --repeats 1",
+        "TREE_FILE_COUNT = 2000; POINT_COUNT = 70; WINDOW_RUN_COUNT = 3; CHANGED_SEGMENT_COUNT = 2",
+    ),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation(
         "benchmarks/overwrites.py",
@@ -136,6 +148,7 @@ INVOCATIONS = [
         "--senders 127.0.0.1 --receivers 127.0.0.1 --nodes 1",
     ),
     Invocation("benchmarks/time_table.py", "--help"),  # The rehearsal prints its tables.
+    Invocation("benchmarks/idle_calls.py", "--nodes 2 --duration 1", "SETTLING_SECONDS = 0"),
     Invocation("benchmarks/host_resources.py", "{} --duration 0.1"),
     Invocation("benchmarks/link.py", "--repeats 1", "DURATION_SECONDS = 0.01"),
     Invocation(
