@@ -8,10 +8,12 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA
+from fidsync.changelog.fid import MAX_FID
 from fidsync.changelog.records import CLF_OPEN_WRITE, RecordType
 from fidsync.protocol.results import TaskOutput, WindowId
 from fidsync.protocol.tasks import ListTask
 from fidsync.repository.commits.publication import add_runs
+from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.rollback import RollbackProgress
 from fidsync.repository.format.tables import ENTRIES, PARENTS
 from fidsync.sender.window import flag_resolution, listing
@@ -220,22 +222,79 @@ def test_orphan_that_the_backup_lacks_adds_no_name(simulation):
         assert run_window(simulation) == "a"
 
 
-def test_stale_row_of_the_parent_index_hides_no_name(simulation):
-    create_tree(simulation)
+def write_parent_row(simulation, name, fid, *, is_deleted=False):
+    """Change the parent index for `name` in the directory a, but not the entry."""
     repository = simulation.open_repository()
     manifest = repository.read_manifest()
     window = WindowId(manifest.sequence, manifest.last_point_id, "")
     output = TaskOutput(window, repository.store.put)
-    row = get_fid(simulation, "a"), b"renamed", get_fid(simulation, "a/x")
-    output.write_rows(PARENTS, pl.DataFrame([row], ENTRY_SCHEMA, orient="row"))
+    rows = pl.DataFrame([(get_fid(simulation, "a"), name, fid)], ENTRY_SCHEMA, orient="row")
+    output.write_rows(PARENTS, rows.with_columns(deleted=is_deleted))
     repository.chain.commit(
         lambda base: add_runs(
             repository.catalog, base, base.clock_ns, window.plan_id, window.point_id, output.runs
         )
     )
     simulation.replace_coordinator(is_killed=True)
+
+
+def test_stale_row_of_the_parent_index_hides_no_name(simulation):
+    create_tree(simulation)
+    write_parent_row(simulation, b"renamed", get_fid(simulation, "a/x"))
     fold_operations(simulation, "rename a/x a/renamed")
     assert run_window(simulation) == ""
+
+
+@pytest.mark.parametrize("command", ["unlink a/x", "rename a/x a/renamed", "unlink a/second"])
+def test_link_that_the_parent_index_lacks_is_removed(simulation, command):
+    create_tree(simulation, "link a/y a/second")
+    execute_operations(simulation, "chmod c/x")
+    simulation.run_cycle()
+    name = command.split()[1]
+    write_parent_row(simulation, name[2:].encode(), get_fid(simulation, name), is_deleted=True)
+    fold_operations(simulation, command)
+    assert run_window(simulation) == "a"
+
+
+def test_row_of_a_lost_entry_is_not_trusted_before_its_deletion(simulation):
+    """The index has as many rows as the link count, but one is of an entry that was lost."""
+
+    def add_damage(manifest):
+        damage = Damage(
+            object_key="lost",
+            table=ENTRIES.name,
+            epoch=manifest.epoch,
+            min_point_id=1,
+            max_point_id=1,
+            first_row_key=(0, b""),
+            last_row_key=(MAX_FID, b""),
+            row_count=1,
+            repaired_point_id=manifest.last_point_id,
+        )
+        return replace(manifest, damage=[damage])
+
+    create_tree(simulation)
+    execute_operations(simulation, "chmod c/x")
+    simulation.run_cycle()
+    fid = get_fid(simulation, "a/x")
+    write_parent_row(simulation, b"x", fid, is_deleted=True)
+    write_parent_row(simulation, b"renamed", fid)
+    simulation.open_repository().chain.commit(add_damage)
+    fold_operations(simulation, "rename a/x a/renamed")
+    assert run_window(simulation) == "a"
+
+
+def test_parent_index_that_is_being_built_causes_a_listing(simulation):
+    def remove_index(manifest):
+        keys = {run.object_key for run in runs}
+        return replace(repository.catalog.remove_runs(manifest, keys), has_parent_index=False)
+
+    create_tree(simulation)
+    repository, runs = simulation.open_repository(), list_runs(simulation, PARENTS)
+    repository.chain.commit(remove_index)
+    simulation.replace_coordinator(is_killed=True)
+    fold_operations(simulation, "unlink a/x", "create b/new")
+    assert run_window(simulation) == "ab"
 
 
 @pytest.mark.parametrize("is_scrubbed", [False, True])

@@ -29,9 +29,9 @@ def compare_links(context: TaskContext, task: ResolveTask) -> ResolveResult:
     links, untrusted_fids = _read_snapshot_links(context.snapshot, task, present_fids)
     if not (base := base_call.result()):
         return ResolveResult(untrusted_fids=task.fids)
-    base_links, suspect_fids = base
+    base_links, miscounted_fids, suspect_fids = base
     weights = subtract_entries(links, base_links)
-    untrusted_fids |= suspect_fids & present_fids & to_bitmap(weights["fid"])
+    untrusted_fids |= miscounted_fids | (suspect_fids & present_fids & to_bitmap(weights["fid"]))
     untrusted_fids |= _select_unresolved(context.snapshot, weights.filter(pl.col("weight") > 0))
     if untrusted_fids:
         weights = weights.remove(is_in_bitmap(untrusted_fids))
@@ -72,21 +72,23 @@ def _read_snapshot_links(
 
 def _read_base_links(
     context: TaskContext, task: ResolveTask
-) -> tuple[pl.DataFrame, BitMap64] | None:
-    """Return the links in the base, and the FIDs whose links in the source may have no entry.
+) -> tuple[pl.DataFrame, BitMap64, BitMap64] | None:
+    """Return the links in the base, the FIDs with another link count, and those without a count.
 
     A shard that loses a transaction can leave a link without its entry on another shard. The base
     has the entries, so such an inode has fewer names there than its link count, or no row at all.
+    The counts also differ if the parent index lacks a link, whose removal then has no weight.
     """
     if not (fids := task.fids - task.created_fids):
-        return ENTRY_SCHEMA.to_frame(), BitMap64()
+        return ENTRY_SCHEMA.to_frame(), BitMap64(), BitMap64()
     replies = context.lookup_by_owner(fids, LookupLinks)
     if None in replies:
         return None
     links = pl.concat(decode_frame(reply.links) for reply in replies if reply)
     counts = pl.concat(decode_frame(reply.link_counts) for reply in replies if reply)
-    unknown_fids = fids - to_bitmap(counts["fid"]) - task.straddled_fids
-    return links, select_miscounted_links(links, counts) | unknown_fids | task.outdated_fids
+    counted_fids, miscounted_fids = to_bitmap(counts["fid"]), select_miscounted_links(links, counts)
+    uncounted_fids = (miscounted_fids | (fids - task.straddled_fids)) - counted_fids
+    return links, miscounted_fids & counted_fids, uncounted_fids | task.outdated_fids
 
 
 def _select_unresolved(snapshot: Snapshot, links: pl.DataFrame) -> BitMap64:
