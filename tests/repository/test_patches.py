@@ -375,3 +375,12 @@ def test_pruning_rewrites_a_run_only_after_an_eighth_of_the_retention(repository
         for seconds in (440, 460)
     ]
     assert merges == [None, Merge([run], 2, [])]
+
+
+def test_change_cursor_requires_the_feature_without_a_run(repository):
+    """Release 0.3 would take the unknown field for damage."""
+    cut = replace(Window(repository).plan.cut, unlogged_cursor=b"cursor")
+    Window(repository, cut=cut).publish()
+    manifest = repository.read_manifest()
+    assert not list_runs(repository) and manifest.last_point.change_cursor == b"cursor"
+    assert manifest.required_features == ["patches"]

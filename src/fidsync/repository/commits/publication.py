@@ -15,7 +15,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.repository.format.catalog import Catalog, set_last_point
+from fidsync.repository.format.catalog import Catalog, require_patches_feature, set_last_point
 from fidsync.repository.format.manifest import Manifest, Point, WindowStats, get_plan_prefix
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
@@ -266,5 +266,7 @@ def _add_point(
         names = ("cut_time_ns", "clock_ns", "backup_time_ns", "outage_ns", "entry_count")
         refreshed = replace(previous, **{name: getattr(point, name) for name in names})
         return set_last_point(manifest, refreshed)
+    if point.change_cursor:
+        manifest = require_patches_feature(manifest)
     manifest = catalog.add_point(manifest, point, plan_id)
     return hold_before_mass_deletion(manifest, catalog.scan_points(manifest, omits_fid_sets=True))

@@ -27,7 +27,8 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS, put_redundant
 
 POINTS_PER_PAGE = 32
 RUNS_PER_PAGE = 256
-PATCHES_FEATURE = "patches"  # The column `is_patch`, and lookup blocks without history.
+# The column `is_patch`, lookup blocks without history, and the `change_cursor` of points.
+PATCHES_FEATURE = "patches"
 
 _PREFETCHED_PAGE_COUNT = 32
 
@@ -165,8 +166,8 @@ class Catalog:
             writes.append(functools.partial(write_page, runs[:RUNS_PER_PAGE]))
             del runs[:RUNS_PER_PAGE]
         pages = manifest.run_pages + self._store.call_concurrently(*writes)
-        if added_runs and PATCHES_FEATURE not in (features := manifest.required_features):
-            manifest = replace(manifest, required_features=[*features, PATCHES_FEATURE])
+        if added_runs:
+            manifest = require_patches_feature(manifest)
         return replace(manifest, inline_runs=runs, run_pages=pages)
 
     def remove_runs(self, manifest: Manifest, keys: Set[str]) -> Manifest:
@@ -201,6 +202,12 @@ class Catalog:
         data = FidSetWriter(self._store, plan_id, base.fid_sets).encode_json(items)
         put_redundant(self._store, key, data)
         return key, compute_checksum(data)
+
+
+def require_patches_feature(manifest: Manifest) -> Manifest:
+    if PATCHES_FEATURE in manifest.required_features:
+        return manifest
+    return replace(manifest, required_features=[*manifest.required_features, PATCHES_FEATURE])
 
 
 def set_last_point(manifest: Manifest, point: Point) -> Manifest:
