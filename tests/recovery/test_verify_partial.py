@@ -251,3 +251,36 @@ def test_inodes_with_large_xattrs_are_divided(model, run_verify, checked_fids, m
     run_verify("--sample=1")
     assert checked_fids == sorted(model.nodes)
     assert max(call.args[0].height for call in find.call_args_list) == 4
+
+
+def test_resumed_check_names_the_changes_that_it_omits(model, run_verify, run_command, monkeypatch):
+    def interrupt_check():
+        with (
+            mock.patch.object(FilePass, "finish_pass", side_effect=InterruptedError),
+            pytest.raises(InterruptedError),
+        ):
+            run_verify("--changed-since", base_id)
+        model["file-0"].mtime_ns += 1  # Its FID precedes the position of the checkpoint.
+        return model.publish()
+
+    add_files(model, 2)
+    base_id = model.publish()
+    model["file-1"].mtime_ns += 1
+    first_id = model.publish()
+    monkeypatch.setattr(checkpoint, "CHECKPOINT_INTERVAL_SECONDS", 0)
+    second_id = interrupt_check()
+    output = run_command("verify", "--workers=1", "--changed-since", base_id).stdout
+    assert "1 inodes changed" in output and f"changes after point {first_id}" in output
+    third_id = interrupt_check()
+    for expected_id in (second_id, third_id):
+        coverage = run_verify("--changed-since", base_id)["partial"]
+        assert coverage["changed_until_point_id"] == expected_id
+
+
+def test_base_after_the_newest_complete_point_is_refused(model, run_verify):
+    fids = add_files(model, 1)
+    model.publish()
+    model.pending[fids[0]] = 1
+    partial_id = model.publish()
+    with pytest.raises(ConfigurationError, match="follows the checked point 1"):
+        run_verify("--changed-since", partial_id)

@@ -118,7 +118,9 @@ def run_command(
     point_id = select_point(repository, point_id, time_text)
     newest_manifest = repository.chain.read_newest()
     repository_id = newest_manifest.repository_id
-    _validate_base_point(newest_manifest, changed_since_point_id, point_id)
+    newest_point = None if is_against_source else newest_manifest.newest_point
+    checked_point_id = point_id or (newest_point.point_id if newest_point else None)
+    _validate_base_point(newest_manifest, changed_since_point_id, checked_point_id)
     deleted_sequence = find_deleted_sequence(repository)
     if deleted_sequence and is_repair:
         print_warning(
@@ -286,6 +288,8 @@ def _print_coverage(verification: Verification, coverage: Coverage) -> None:
         f"entries: {' and '.join(subjects)}."
     )
     omissions = ["all other files", "older versions", "reachability from the root"]
+    if (until_id := coverage.changed_until_point_id) not in (None, verification.point_id):
+        omissions.append(f"changes after point {until_id}, at which this check began")
     if not coverage.has_link_check:
         omissions.append("link counts, because the parent index is being rebuilt")
     print_line(f"Not checked: {'; '.join(omissions)}.")

@@ -46,7 +46,7 @@ class Comparison(msgspec.Struct):
     # A FID and an offset. Earlier releases stored the position in one table as `next_key`.
     next_file_key: tuple[int, int] = (0, 0)
     inode_count: int = 0
-    point_ids: list[int] = []  # Of each snapshot that was used.
+    point_ids: list[int] = []  # Each point that the pass has read.
     problems: dict[str, BitMap64] = {}
     # The pass has read all covered chunks that were written up to this point.
     checked_point_id: int | None = None

@@ -92,7 +92,7 @@ class FilePass:
 
     def finish_pass(self) -> None:
         self._state.table_index = FINISHED_TABLE_COUNT
-        self._state.checked_point_id = min(self._state.point_ids, default=self._handle.point_id)
+        self._state.checked_point_id = min(self._state.point_ids)
 
     def abort_pass(self, description: str) -> None:
         self._state.table_index = FINISHED_TABLE_COUNT

@@ -26,6 +26,8 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 class Coverage(msgspec.Struct, frozen=True, kw_only=True):
     changed_since_point_id: int | None
+    # The first point of the pass. It omits a later change of a file that it has already passed.
+    changed_until_point_id: int | None
     sample_fraction: float | None
     changed_inode_count: int
     sampled_inode_count: int  # In addition to the changed ones.
@@ -44,6 +46,7 @@ def check_covered_files(
     if not state or (not checkpoint.comparison and state.epoch != view.point.epoch):
         state = checkpoint.partial_check = Comparison(epoch=view.point.epoch)
     if state.table_index < FINISHED_TABLE_COUNT:
+        state.point_ids.append(view.point_id)
         file_pass = FilePass(handle, state, scrubber.writer, pool, report_progress)
         with suppress(*LOSS_ERRORS):
             if not list_damage(view):
@@ -74,9 +77,11 @@ def describe_coverage(view: View, checkpoint: Checkpoint) -> Coverage | None:
     scope, state = checkpoint.scope, checkpoint.comparison or checkpoint.partial_check
     if not scope or not state:
         return None
-    asks_source = bool(checkpoint.comparison) and scope.changed_since_point_id is not None
+    has_base = scope.changed_since_point_id is not None
+    asks_source = bool(checkpoint.comparison) and has_base
     return Coverage(
         changed_since_point_id=scope.changed_since_point_id,
+        changed_until_point_id=min(state.point_ids) if has_base else None,
         sample_fraction=scope.sample_fraction,
         changed_inode_count=state.changed_inode_count,
         sampled_inode_count=state.inode_count - state.changed_inode_count,
