@@ -31,6 +31,8 @@ creations, and 1.7 and 1.8 s with half renames. Resolving needs more calls per F
 | The scan can read early records before the cap folds them with later ones. | No record applies to a resolved directory. |
 | A flag that starts before the window has creations that the base already has. | Those FIDs are looked up. They need no row in the base. |
 | A shard that lost a transaction can leave a link without an entry. The link count agrees with the links, and the inode is neither mislinked nor has too many names. The backup would gain a name that no directory has. | The base's names must equal the base's link count. A changed inode without a current row is not trusted. |
+| The parent index lacks a link, so its removal has no weight. A review reproduced this: the name stayed in the backup. | An inode whose rows differ in number from its link count is not trusted, even if it is absent or has no weight. |
+| A link is outdated, and no window has recorded its inode as mislinked, as before release 0.3. A `chmod` then renamed the file in the backup. | A file's only link may change only with a rename. The same rule for several links was rejected: each rotation of hard links would cause a listing. |
 | A stripe without a path stands for itself in a link, so the entry would be deleted. | The parent of each new link must have an inode. |
 | A listing clears the record of a directory's names without an inode. | Such a directory is still listed. |
 | The lookup would make the publication depend on a lost run of the parent index. | Those reads are not checked, and a failed one leads to a listing. |

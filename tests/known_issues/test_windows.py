@@ -2,10 +2,12 @@
 
 from unittest import mock
 
+from tests.faults.simulation.flag_scenarios import create_tree, execute_operations, fold_operations
 from tests.faults.simulation.scenarios import get_path, write_blocks
 from tests.faults.test_isolation import get_fid
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.sender import test_outages
+from tests.sender.test_flag_resolution import replace_links, run_window
 
 
 @parametrize_trigger("fails_stat", "unreadable attributes keep points partial despite `exclude`")
@@ -42,3 +44,17 @@ def test_file_of_another_server_stays_exact_despite_lost_records(simulation, is_
         is_exact = test_outages.is_exact_without_server(simulation, other_name)
     with check_promise():
         assert is_exact
+
+
+@parametrize_trigger("has_hard_link", "a flag applies an unchecked, outdated link of a hard link")
+def test_outdated_link_renames_no_file(simulation, has_hard_link):
+    create_tree(simulation)
+    fid, parent_fid = get_fid(simulation, "a/x"), get_fid(simulation, "a")
+    links = [(parent_fid, b"outdated")]
+    if has_hard_link:
+        execute_operations(simulation, "link a/x a/second")
+        simulation.run_cycle()
+        links.append((parent_fid, b"second"))
+    fold_operations(simulation, "chmod a/x", "create a/new")
+    with replace_links(fid, *links), check_promise():
+        run_window(simulation)

@@ -187,6 +187,14 @@ def test_mislinked_inode_keeps_its_name(simulation):
         assert "c" not in run_window(simulation)
 
 
+def test_outdated_link_that_no_window_has_checked_renames_no_file(simulation):
+    """Releases 0.1 and 0.2 did not record mislinked inodes."""
+    create_tree(simulation)
+    with replace_links(get_fid(simulation, "a/x"), (get_fid(simulation, "a"), b"outdated")):
+        fold_operations(simulation, "chmod a/x", "create a/new")
+        assert run_window(simulation) == "a"
+
+
 def test_link_without_an_entry_adds_no_name(simulation):
     """The shard of directory a has lost a hard link that the file's shard has kept."""
 

@@ -79,6 +79,7 @@ class ResolveTask(Request[ResolveResult], kw_only=True):
     absent_fids: BitMap64  # Not in the snapshot.
     single_link_fids: BitMap64  # See `InodeResult`.
     created_fids: BitMap64  # Not in the base.
+    renamed_fids: BitMap64
     straddled_fids: BitMap64  # See `ScanResult`.
     outdated_fids: BitMap64  # Unread in the base, so their `inodes` row can be outdated.
 

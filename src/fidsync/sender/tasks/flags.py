@@ -32,7 +32,11 @@ def compare_links(context: TaskContext, task: ResolveTask) -> ResolveResult:
     base_links, miscounted_fids, suspect_fids = base
     weights = subtract_entries(links, base_links)
     untrusted_fids |= miscounted_fids | (suspect_fids & present_fids & to_bitmap(weights["fid"]))
-    untrusted_fids |= _select_unresolved(context.snapshot, weights.filter(pl.col("weight") > 0))
+    added, removed = (weights.filter(weight=weight) for weight in (+1, -1))
+    untrusted_fids |= _select_unresolved(context.snapshot, added)
+    # Without a rename, a file's only link is more likely outdated than replaced.
+    relinked_fids = to_bitmap(added["fid"]) & to_bitmap(removed["fid"]) & task.single_link_fids
+    untrusted_fids |= relinked_fids - task.renamed_fids
     if untrusted_fids:
         weights = weights.remove(is_in_bitmap(untrusted_fids))
     context.write_rows(WEIGHTS, weights)

@@ -94,6 +94,7 @@ def _compare_links(
             absent_fids=part & inodes.absent_fids,
             single_link_fids=part & inodes.single_link_fids,
             created_fids=part & changes.dirty.created,
+            renamed_fids=part & changes.dirty.renamed,
             straddled_fids=part & changes.scan.straddled_fids,
             outdated_fids=part & base.unread_fids,
         )
