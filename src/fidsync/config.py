@@ -141,6 +141,7 @@ class LustreConfig(Section, frozen=True, tag="lustre", tag_field="type"):
     retired_targets: list[str] = []  # Permanently deactivated, such as "OST002a".
     agent_timeout_seconds: Seconds = 10.0
     failover_timeout_seconds: SecondsOrZero = 600.0  # Until cuts may deactivate a stopped OST.
+    write_back_seconds: Seconds = 35.0  # `dirty_expire_centisecs` plus the flusher's interval.
 
     def list_shard_indexes(self) -> list[int]:
         indexes = range(self.metadata_target_count)
@@ -159,7 +160,7 @@ class ReplicationConfig(Section, frozen=True):
     lease_timeout_seconds: Seconds = 3.0
     backlog_cap_records: Count = 25_000_000
     clear_above_cap: bool = True
-    walk_inodes_per_window: Count = 2_000_000
+    walk_inodes_per_window: Count = 64_000_000
     walk_bytes_per_window: Count = 64 << 30
     window_budget_seconds: Seconds = 3.0
     max_backfill_seconds: Seconds = 86400.0
@@ -191,6 +192,7 @@ class MonitoringConfig(Section, frozen=True):
     max_point_age_seconds: Seconds = 300.0
     poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
     webhook_url: Annotated[str, msgspec.Meta(pattern="^https?://")] | None = None
+    repository_quota_bytes: Count | None = None  # Only for the alert. Nothing enforces it.
 
     def __post_init__(self) -> None:
         if re.match(r"https?://[^/?#]*@", self.webhook_url or ""):

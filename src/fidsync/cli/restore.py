@@ -1,9 +1,11 @@
 """`fidsync restore`."""
 
 import codecs
+import dataclasses
 import functools
 import os
 import re
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -25,14 +27,20 @@ from fidsync.cli.recovery_options import (
     warn_of_omissions,
     warn_of_paths,
 )
+from fidsync.cli.restore_output import ForecastPrinter, print_size, print_stage
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import validate_patterns
 from fidsync.recovery.destination.selection import Selection
+from fidsync.recovery.destination.update import resolve_local_path
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.restore.deleted import find_point_range, read_last_root, restore_deleted_files
+from fidsync.recovery.restore.dry_run import measure_restore
+from fidsync.recovery.restore.listed import add_listed_paths, needs_merge, select_listed_point
 from fidsync.recovery.restore.procedure import Restore
 from fidsync.recovery.restore.shared import SharedRestore
-from fidsync.recovery.workers import WorkerPool
+from fidsync.recovery.restore.stages import StagedRestore, plan_stages
+from fidsync.recovery.search.listing import ListedPath, parse_text_list
+from fidsync.recovery.workers import WorkerPool, count_reading_workers
 from fidsync.repository.query.resolution import normalize_path
 from fidsync.watchdog import read_standard_input
 
@@ -54,7 +62,7 @@ def run_command(
         typer.Option(
             "--files-from",
             metavar="FILE",
-            help="More paths, one per line or NUL; - is standard input.",
+            help="More paths, one per line or NUL, or the output of `find`; - is standard input.",
         ),
     ] = None,
     patterns: Annotated[
@@ -72,6 +80,17 @@ def run_command(
             "--deleted-since", metavar="TIME", help="Add only the files deleted since TIME."
         ),
     ] = None,
+    first_texts: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--first",
+            metavar="PATH",
+            help="Complete and announce this subtree before the rest. Repeatable, in order.",
+        ),
+    ] = None,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only print the files and bytes of each stage.")
+    ] = False,
     allows_pending: Annotated[
         bool,
         typer.Option("--partial", help="Use the newest point of any kind. Omit pending files."),
@@ -89,23 +108,64 @@ def run_command(
     """
     paths = tuple(normalize_path(os.fsencode(text)) for text in path_texts or [])
     validate_patterns(patterns := patterns or [])
-    if list_path and deletion_time is not None:
-        raise ConfigurationError("--files-from and --deleted-since cannot be combined")
+    listed = _read_path_list(list_path) if list_path else []
     if len(paths) == 1 and not list_path:
         selection = Selection(paths[0], (), tuple(patterns))
     else:
-        listed_paths = _read_path_list(list_path) if list_path else ()
+        listed_paths = tuple(item.path for item in listed)
         selection = Selection(b"/", paths + listed_paths, tuple(patterns))
+    first_paths = tuple(normalize_path(os.fsencode(text)) for text in first_texts or [])
+    if first_paths and (skips_existing or deletion_time is not None):
+        raise ConfigurationError(
+            "--first needs an empty DESTINATION, so it cannot be combined with --skip-existing or "
+            "--deleted-since"
+        )
+    if is_dry_run and deletion_time is not None:
+        raise ConfigurationError("--dry-run and --deleted-since cannot be combined")
+    plan_stages(selection, first_paths)  # Checks the paths before the repository is opened.
     selector = PointSelector(point_id, time_text, allows_pending)
+    if not (adds_listed := listed and (deletion_time is not None or needs_merge(selector, listed))):
+        selector = select_listed_point(selector, listed)
+    elif first_paths or is_dry_run:
+        raise ConfigurationError(
+            "--first and --dry-run need one point, but the paths of --files-from name several; "
+            "select one with --point"
+        )
     repository = open_repository(config_path, url)
+    worker_count = worker_count or count_reading_workers(repository.store.url)
 
     with repository.pin_manifest() as manifest, show_progress() as report_progress:
         warn = functools.cache(print_warning)
-        restore = Restore(
-            repository, manifest, WorkerPool(1), selector, selection, report_progress, warn, paths
+        create_restore: Callable[..., Restore] = Restore
+        if first_paths:
+            announce = functools.cache(functools.partial(print_stage, destination, as_json))
+            create_restore = functools.partial(
+                StagedRestore, first_paths=first_paths, announce_stage=announce
+            )
+        restore = create_restore(
+            repository,
+            manifest,
+            WorkerPool(1),
+            selector,
+            selection,
+            report_progress,
+            warn,
+            paths + first_paths,
+            report_forecast=ForecastPrinter().print_forecast,
         )
+        if is_dry_run:
+            is_merge = skips_existing and destination.exists()
+            existing_path = resolve_local_path(destination) if is_merge else None
+            with WorkerPool(worker_count) as pool:
+                size = dataclasses.replace(restore, pool=pool).run_despite_losses(
+                    lambda attempt: measure_restore(attempt, first_paths, existing_path)
+                )
+            print_size(size, as_json)
+            return
         shared = SharedRestore(restore, destination, worker_count)
-        if deletion_time is not None:
+        if adds_listed:
+            report = add_listed_paths(shared, listed, deletion_time)
+        elif deletion_time is not None:
             report = shared.add_entries(
                 f"--deleted-since {deletion_time}",
                 lambda attempt: restore_deleted_files(attempt, deletion_time, destination),
@@ -122,6 +182,7 @@ def run_command(
         print_warning(f"other hosts have finished the restore to {destination}, and reported on it")
         return
     warn_of_paths("open for writing at the cut", report.open_files)
+    warn_of_paths("can lack writes that a client had cached at the cut", report.unflushed_files)
     warn_of_paths(
         "excluded or pending before its deletion, so possibly outdated", report.outdated_files
     )
@@ -135,7 +196,7 @@ def run_command(
     if as_json:
         print_json(report)
     else:
-        subject = "deleted files" if deletion_time else f"point {report.point_id}"
+        subject = "deleted files" if deletion_time or adds_listed else f"point {report.point_id}"
         omitted = f", omitted: {report.omitted_count:,}" if report.omitted_count else ""
         excluded_count = report.excluded_entry_count + len(report.excluded_files)
         excluded = f", excluded: {excluded_count:,}" if excluded_count else ""
@@ -145,7 +206,7 @@ def run_command(
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
 
 
-def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
+def _read_path_list(list_path: Path) -> list[ListedPath]:
     data = read_standard_input() if list_path == Path("-") else list_path.read_bytes()
     if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) and b"\0" in data:
         with suppress(UnicodeError):  # A name can start with these bytes.
@@ -153,14 +214,16 @@ def _read_path_list(list_path: Path) -> tuple[bytes, ...]:
     data = data.removeprefix(codecs.BOM_UTF8)
     # UTF-16 without a BOM and UTF-32 would otherwise give one path per letter, such as "/".
     if data.endswith(b"\0") and not re.search(b"(^|\0)/\0.\0", data, re.DOTALL):
-        lines = data.split(b"\0")
+        items = list(map(ListedPath, data.split(b"\0")))
     elif b"\0" in data:
         raise ConfigurationError(
             f"--files-from {list_path} has NUL bytes that end no path; save it as UTF-8, "
             "and end each path with a newline or each with NUL"
         )
     else:
-        lines = [line.removesuffix(b"\r") for line in data.split(b"\n")]
-    if not any(lines):
+        items = parse_text_list(data, f"--files-from {list_path}")
+    if not (
+        items := [item._replace(path=normalize_path(item.path)) for item in items if item.path]
+    ):
         raise ConfigurationError(f"--files-from {list_path} lists no path")
-    return tuple(map(normalize_path, filter(None, lines)))
+    return items

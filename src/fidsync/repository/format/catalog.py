@@ -27,7 +27,7 @@ from fidsync.repository.store.redundancy import LOSS_ERRORS, put_redundant
 
 POINTS_PER_PAGE = 32
 RUNS_PER_PAGE = 256
-# The column `is_patch`, lookup blocks without history, and the `change_cursor` of points.
+# The column `is_patch`, lookup blocks without history, and new fields of plans and points.
 PATCHES_FEATURE = "patches"
 
 _PREFETCHED_PAGE_COUNT = 32
