@@ -65,6 +65,7 @@ def cluster(create_module_cluster):
         names = (b"%d" % index for index in range(IDLE_FILE_COUNT))
         list(client.run_tasks(client.fids.create_file(fid, name, b"data") for name in names))
     write_files(cluster, ["/idle/large"], length=IDLE_BYTES)
+    sync_cluster(cluster)  # A failback would otherwise move `/idle` aside, as unreplicated.
     return cluster
 
 
