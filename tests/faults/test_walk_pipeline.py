@@ -21,6 +21,7 @@ from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path
 from tests.faults.simulation.scheduler import LocalExecutor
 from tests.faults.simulation.source import MemorySnapshot
+from tests.faults.simulation.steps import SHARED_DIRECTORIES
 from tests.faults.test_missing_data import assert_replicated, create_directories, get_fid
 from tests.faults.wrapping import patch_function
 
@@ -202,3 +203,17 @@ def test_share_of_a_full_walk_follows_the_time(
     with mock.patch("time.time_ns", return_value=(age_seconds + delay_seconds) * 10**9):
         share = WalkShare(plan, walk, budget, read_clock)
     assert [share.is_spent(50_000_000) for _ in range(2)] == [False, True]
+
+
+def test_name_is_removed_if_a_later_window_finds_its_inode_absent():
+    with create_simulation(1, **FAST_OPTIONS) as simulation:
+        exceed_the_share_with_one_directory(simulation)
+        parent_fid = simulation.source.model.inodes[SHARED_DIRECTORIES[0]].fid
+        with add_listed_entry(entry := (parent_fid, b"dangling", absent_fid := 1 << 62)):
+            while absent_fid not in simulation.run_cycle().position.walk.pending_fids:
+                pass
+            position = finish_walk(simulation)
+        assert position.dangling_entries == [entry]
+        simulation.finish_replication()
+        with simulation.open_repository().open_point() as view:
+            assert view.lookup_entry(parent_fid, b"dangling") is None

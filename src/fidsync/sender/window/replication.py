@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.columns import is_in_bitmap, to_bitmap
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.protocol.receiver import (
     ListWindowRanges,
@@ -208,6 +208,7 @@ def _copy_metadata(
     walk, metadata = _follow_moved_directories(steps, state, snapshot, changes, metadata)
     if budget.get_inode_limit(state.pending_file_count):
         walk, metadata = advance_walk(steps, hints, walk, metadata, budget)
+    walk, metadata = _omit_dangling_names(steps, changes, walk, metadata)
 
     ignored_directories = changes.listed_directories | metadata.listed_directories
     ignored_directories |= walk.pending_directories & walk.missing_fids
@@ -257,6 +258,25 @@ def _follow_moved_directories(
         unlisted_fids = linked_fids - dirty.created - metadata.listed_directories
         walk = add_subtrees(walk, BitMap64(), unlisted_fids)
     walk = visit_inodes(add_subtrees(walk, BitMap64(), directories & unwalked_fids), metadata)
+    return walk, metadata
+
+
+def _omit_dangling_names(
+    steps: WindowSteps, changes: Changes, walk: Walk, metadata: Metadata
+) -> tuple[Walk, Metadata]:
+    """An earlier window has stored the names of pending FIDs, whose inodes it did not read."""
+    fids = (changes.walk.pending_fids & metadata.inodes.unknown_fids) - changes.dirty.removed
+    if not fids:
+        return walk, metadata
+    directories = to_bitmap(steps.lookup_ancestors(fids).filter(is_in_bitmap(fids))["parent_fid"])
+    if fids.intersect(changes.dirty.renamed):
+        directories |= changes.dirty.directories
+    directories -= metadata.listed_directories | metadata.unlistable_fids
+    directories -= walk.pending_directories & walk.missing_fids
+    if not directories:
+        return walk, metadata
+    metadata, _ = steps.compare_directories(changes.hints, metadata, directories)
+    walk = defer_directories(visit_inodes(walk, metadata), directories & metadata.unlistable_fids)
     return walk, metadata
 
 
