@@ -11,6 +11,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA
 from fidsync.config import ReplicationConfig
 from fidsync.protocol.receiver import CheckLinks, LookupInodes
+from fidsync.protocol.sender import Sync
 from fidsync.receiver import reduce
 from fidsync.sender.reconciliation import walk as walk_module
 from fidsync.sender.reconciliation.pipeline import WalkPipeline
@@ -217,3 +218,20 @@ def test_name_is_removed_if_a_later_window_finds_its_inode_absent():
         simulation.finish_replication()
         with simulation.open_repository().open_point() as view:
             assert view.lookup_entry(parent_fid, b"dangling") is None
+
+
+@pytest.mark.parametrize("accepts_partial", [False, True])
+def test_sync_of_a_path_shortens_the_share_of_a_full_walk(accepts_partial):
+    def read_inodes(original, snapshot, fids):
+        simulation.clock.advance_time(1)
+        return original(snapshot, fids)
+
+    with (
+        create_simulation(1, **FAST_OPTIONS | {"window_budget_seconds": 10}) as simulation,
+        patch_function(MemorySnapshot, "read_inodes", read_inodes),
+    ):
+        create_directories(simulation, "/".join("a" * 12))
+        request = Sync("request", keep_snapshot=False, accepts_partial=accepts_partial)
+        simulation._coordinator.sync_requests.poll_request(request)
+        assert bool(simulation.run_cycle().position.walk) == accepts_partial
+        assert_replicated(simulation)

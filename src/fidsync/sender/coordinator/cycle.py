@@ -389,6 +389,7 @@ class Coordinator:
             max_span_bytes=self.jobs.get_link_share(),
             elapsed_seconds=(cut_time_ns - previous_time_ns) / 1e9,
             data_rate=self._data_rate,
+            has_path_request=self.sync_requests.has_path_request,
         )
 
     def _bound_request(self, request: Publish) -> Publish:

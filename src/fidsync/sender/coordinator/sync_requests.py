@@ -120,6 +120,10 @@ class SyncRequests:
         """Return whether a request waits for the confirmation of a cut that has been taken."""
         return any(entry.snapshot_name for entry in self._list_unanswered())
 
+    def has_path_request(self) -> bool:
+        """Return whether a request waits that a partial point can answer."""
+        return any(entry.request.accepts_partial for entry in self._list_unanswered())
+
     def list_kept_snapshots(self) -> set[str]:
         return {
             entry.reply.snapshot_name

@@ -76,7 +76,10 @@ class WalkShare:
         # The link is idle until this window is published and a job starts.
         max_bytes = self._budget.settings.walk_bytes_per_window
         is_delaying_job = self.found_bytes >= max_bytes and not self._budget.has_job
-        return is_delaying_job or self._exceeds_limit(taken_count, self._max_seconds)
+        max_seconds = self._max_seconds
+        if self._budget.has_path_request():  # It waits for the end of this window.
+            max_seconds = self._budget.get_walk_seconds(self._is_background)
+        return is_delaying_job or self._exceeds_limit(taken_count, max_seconds)
 
     def is_overdrawn(self, taken_count: int) -> bool:
         """Return whether listed inodes must wait too, although each then costs `pending` rows."""

@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 from fidsync.config import ReplicationConfig
@@ -33,6 +34,7 @@ class Budget(NamedTuple):
     max_span_bytes: float = math.inf  # Beside a job, outside the priority paths.
     elapsed_seconds: float = 0.0  # Between the previous cut and this one.
     data_rate: DataRate | None = None
+    has_path_request: Callable[[], bool] = lambda: False  # Whether a `sync --path` is waiting.
 
     @property
     def small_file_seconds(self) -> float:
