@@ -229,6 +229,46 @@ def test_flags_wait_only_for_the_inodes_that_get_more_names(model, destination):
     assert (destination / "home/linked").stat().st_nlink == 3
 
 
+@pytest.mark.parametrize("shard_index", range(CRASH_SHARD_COUNT))
+def test_immutable_files_of_merged_directories_get_their_flag(
+    model,
+    destination,  # noqa: F811
+    crash_after,
+    shard_index,
+):
+    """The merge links each of these files, so it has a second name in the staging directory."""
+    flagged_paths = [b"projects/first", b"projects/second", b"last"]
+    model.add_directory("projects")
+    for path in flagged_paths:
+        properties = encode_properties(Properties(flags=IMMUTABLE_FLAG))
+        model.add_file(path, xattrs={PROPERTIES_XATTR: properties})
+    model.publish()
+    for call_count in itertools.count(shard_index, CRASH_SHARD_COUNT):
+        output, is_finished = destination / str(call_count), False
+        with crash_after(call_count):
+            restore_in_stages(model, output, flagged_paths[:2])
+            is_finished = True
+        with contextlib.suppress(DestinationError):  # Only a complete tree may be refused.
+            assert not restore_in_stages(model, output, flagged_paths[:2]).has_problems
+        assert sorted(os.listdir(output)) == ["last", "projects"], call_count
+        for path in flagged_paths:
+            with open_inode(os.path.join(bytes(output), path)) as descriptor:
+                assert read_flags(descriptor) & IMMUTABLE_FLAG, (call_count, path)
+                assert os.fstat(descriptor).st_nlink == 1, (call_count, path)
+        if is_finished:
+            break
+
+
+def test_announced_ancestor_of_an_earlier_stage_keeps_the_times_of_a_job(model, output):
+    def announce(result):
+        if result.path == b"projects":
+            os.utime(output / "projects", (1000, 1000))
+
+    add_projects(model)
+    restore_in_stages(model, output, [OCEAN, b"projects"], announce)
+    assert (output / "projects").stat().st_mtime == 1000
+
+
 @pytest.mark.parametrize(
     ("first_paths", "options"),
     [

@@ -223,7 +223,7 @@ class Restore:
             is_root_exposed=self.is_root_exposed,
         )
         existing.sync_writes()
-        _remove_entries(destination)
+        remove_entries(destination)
         return written
 
     def _is_access_accepted(self, relative_path: bytes, actual: Permissions) -> bool:
@@ -349,7 +349,7 @@ class Restore:
             point_id = self._check_resumption(state, remedy)
             tree = self.open_tree(PointSelector(point_id, allows_pending=True))
         elif existing:
-            _remove_entries(destination)  # Left by an interrupted merge.
+            remove_entries(destination)  # Left by an interrupted merge.
         else:
             destination.check_empty(NOT_EMPTY_REMEDY)
         tree = tree or self.open_tree(self.selector)
@@ -564,7 +564,7 @@ def _discard_state(destination: Destination) -> None:
     destination.remove_staging()
 
 
-def _remove_entries(destination: Destination) -> None:
+def remove_entries(destination: Destination) -> None:
     for name in set(os.listdir(destination.descriptor)) - {destination.staging_path.name}:
         remove_tree(destination.descriptor, os.fsencode(name))
 

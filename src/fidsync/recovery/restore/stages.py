@@ -46,7 +46,7 @@ from fidsync.recovery.points.holds import create_hold_label
 from fidsync.recovery.points.point import PointTree
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.points.tree import Inode, Link, iterate_inodes
-from fidsync.recovery.restore.procedure import Restore, WrittenTree, write_marker
+from fidsync.recovery.restore.procedure import Restore, WrittenTree, remove_entries, write_marker
 from fidsync.repository.query.resolution import split_path
 from fidsync.repository.store.base import compute_checksum
 from fidsync.text import escape_text
@@ -170,6 +170,8 @@ class StagedRestore(Restore):
             tree_path = staging_path / f"command-stage-{index}"
             if index == len(record.results):
                 self._complete_stage(destination, tree_path, record, tree, stage)
+            if tree_path.exists():  # The next stage has yet to add its flags to the list.
+                _set_stage_flags(destination, tree_path, record)
             if stage.path is not None:
                 self.announce_stage(record.results[index])
             _remove_path(tree_path)
@@ -231,12 +233,13 @@ class StagedRestore(Restore):
             with open_root(tree_path) as staged:
                 result = self._write_stage(destination, staged, record, tree, stage)
                 self._merge_stage(destination, staged, record, tree, result)
-            # A later stage adds names to these inodes, which the flags would forbid.
-            unfinished = {item.inode_number for item in record.ancestors.values()}
-            unfinished |= set(list_kept_links(staging_path).values())
-            set_deferred_flags(destination, staging_path, result, unfinished)
             destination.sync_writes()
             record.report.add_stage(result)
+        record.ancestors = {  # Those within the subtree now belong to jobs.
+            name: ancestor
+            for name, ancestor in record.ancestors.items()
+            if path != b"." and not is_within(name, path)
+        }
         record.results.append(StageResult(path, result.written_entry_count, result.omitted_count))
         _save_record(staging_path, record)
 
@@ -314,6 +317,18 @@ def _has_only_last_step(destination: Destination) -> bool:
     """The record has priority, because users who can write to the root can set its marker."""
     has_record = (destination.staging_path / STAGES_NAME).exists()
     return not has_record and not destination.is_empty() and bool(destination.read_marker())
+
+
+def _set_stage_flags(destination: Destination, tree_path: Path, record: _Record) -> None:
+    """The merge has linked some staged files, whose flags would forbid removing those names."""
+    staging_path = tree_path.parent
+    with open_root(tree_path) as staged:
+        remove_entries(staged)
+    # A later stage adds names to these inodes, which the flags would forbid too.
+    unfinished = {item.inode_number for item in record.ancestors.values()}
+    unfinished |= set(list_kept_links(staging_path).values())
+    set_deferred_flags(destination, staging_path, record.report, unfinished)
+    _save_record(staging_path, record)
 
 
 def _save_record(staging_path: Path, record: _Record) -> None:
