@@ -4,6 +4,7 @@ import contextlib
 import random
 import subprocess
 import sys
+from unittest import mock
 
 import numpy as np
 import polars as pl
@@ -18,6 +19,7 @@ from fidsync.repository.format.frames import (
     decode_frame,
 )
 from fidsync.repository.format.packs import (
+    SHARED_FRAME_BYTES,
     encode_pack,
     hash_chunks,
     list_pack_chunks,
@@ -100,6 +102,15 @@ def test_missing_pack_does_not_affect_the_others(repository):
     (rows, pack), (lost_rows, _) = build_pack([b"kept"]), build_pack([b"lost"], "lost")
     repository.store.put("object", pack)
     assert read_intact_chunks(repository.store, rows.vstack(lost_rows)) == [b"kept", None]
+
+
+def test_missing_pack_costs_no_request_per_frame(repository):
+    chunks = [random.Random(seed).randbytes(SHARED_FRAME_BYTES) for seed in range(20)]
+    (rows, pack), (lost_rows, _) = build_pack(chunks), build_pack(chunks, "lost")
+    repository.store.put("object", pack)
+    store = mock.Mock(wraps=repository.store)
+    assert read_intact_chunks(store, rows.vstack(lost_rows)) == chunks + [None] * len(chunks)
+    assert store.get_range.call_count == 2
 
 
 def test_appends_are_stored_in_small_frames():

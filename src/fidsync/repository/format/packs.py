@@ -4,11 +4,12 @@ A trailer lists the chunks too, so that a pack can be understood without any oth
 """
 
 import contextlib
+import functools
 import io
 import itertools
 import struct
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import cast
 
 import numpy as np
@@ -196,6 +197,9 @@ def _read_frames(store: Store, frames: pl.DataFrame, ignored_errors: _Errors) ->
     ranges = [(key, bounds[0][0], bounds[-1][1] - bounds[0][0]) for key, bounds in requests]
     responses = _fetch_ranges(store, ranges, ignored_errors)
     for (key, bounds), response in zip(requests, responses, strict=True):
+        if response is None:
+            yield from [b""] * len(bounds)
+            continue
         base, data = bounds[0][0], memoryview(response)
         for start, end in bounds:
             content = b""
@@ -211,10 +215,23 @@ def _read_frames(store: Store, frames: pl.DataFrame, ignored_errors: _Errors) ->
 
 def _fetch_ranges(
     store: Store, ranges: list[ObjectRange], ignored_errors: _Errors
-) -> Iterator[bytes]:
-    """Yield the content of `ranges`. That of a whole batch is empty after an ignored error."""
+) -> Iterator[bytes | None]:
+    """Yield the content of `ranges`. After an ignored error, it is None if the pack is missing.
+
+    It is empty after any other, because parts of the range can be readable.
+    """
+
+    def fetch_range(object_range: ObjectRange) -> bytes | None:
+        try:
+            return store.get_range(*object_range)
+        except ignored_errors as error:
+            return None if isinstance(error, ObjectMissingError) else b""
+
     for batch in split_by_size(np.array([length for _, _, length in ranges]), _READ_BATCH_BYTES):
-        responses = [b""] * len(ranges[batch])
-        with contextlib.suppress(*ignored_errors):
+        responses: Sequence[bytes | None]
+        try:
             responses = store.get_ranges(ranges[batch])
+        except ignored_errors:
+            calls = (functools.partial(fetch_range, item) for item in ranges[batch])
+            responses = store.call_concurrently(*calls)
         yield from responses
