@@ -35,7 +35,7 @@ from fidsync.recovery.destination.update import resolve_local_path
 from fidsync.recovery.points.selector import PointSelector
 from fidsync.recovery.restore.deleted import find_point_range, read_last_root, restore_deleted_files
 from fidsync.recovery.restore.dry_run import measure_restore
-from fidsync.recovery.restore.listed import add_listed_paths, needs_merge, select_listed_point
+from fidsync.recovery.restore.listed import add_listed_paths, list_point_ids
 from fidsync.recovery.restore.procedure import Restore
 from fidsync.recovery.restore.shared import SharedRestore
 from fidsync.recovery.restore.stages import StagedRestore, plan_stages
@@ -124,13 +124,18 @@ def run_command(
         raise ConfigurationError("--dry-run and --deleted-since cannot be combined")
     plan_stages(selection, first_paths)  # Checks the paths before the repository is opened.
     selector = PointSelector(point_id, time_text, allows_pending)
-    if not (adds_listed := listed and (deletion_time is not None or needs_merge(selector, listed))):
-        selector = select_listed_point(selector, listed)
-    elif first_paths or is_dry_run:
+    point_ids = list_point_ids(selector, [*listed, *map(ListedPath, paths)])
+    named_ids = sorted(filter(None, point_ids))
+    adds_listed = len(point_ids) > 1 or bool(listed and deletion_time is not None)
+    if adds_listed and (first_paths or is_dry_run):
         raise ConfigurationError(
-            "--first and --dry-run need one point, but the paths of --files-from name several; "
-            "select one with --point"
+            f"--first and --dry-run need one point, but this selection names {len(point_ids):,}; "
+            f"select one with --point, such as {named_ids[0]}"
         )
+    if named_ids and not adds_listed:
+        selector = PointSelector(named_ids[0], allows_pending=True)  # `find` reads partial points.
+    has_deletions = any(item.is_deleted for item in listed)
+    skips_existing = skips_existing or (has_deletions and not first_paths)
     repository = open_repository(config_path, url)
     worker_count = worker_count or count_reading_workers(repository.store.url)
 
@@ -196,7 +201,8 @@ def run_command(
     if as_json:
         print_json(report)
     else:
-        subject = "deleted files" if deletion_time or adds_listed else f"point {report.point_id}"
+        subject = "the listed paths" if adds_listed else f"point {report.point_id}"
+        subject = "deleted files" if deletion_time else subject
         omitted = f", omitted: {report.omitted_count:,}" if report.omitted_count else ""
         excluded_count = report.excluded_entry_count + len(report.excluded_files)
         excluded = f", excluded: {excluded_count:,}" if excluded_count else ""

@@ -31,7 +31,7 @@ class Report(msgspec.Struct, kw_only=True):
     """Paths are relative to the destination."""
 
     point_id: int
-    is_complete: bool = True  # Of the point.
+    is_complete: bool = True  # Of the point, or of all points that entries come from.
     unavailable_servers: list[str] = []
     unchecked_servers: list[str] = []  # Any file with data on them can be outdated.
     written_entry_count: int = 0
@@ -78,6 +78,8 @@ class Report(msgspec.Struct, kw_only=True):
         self.unmatched_patterns = [
             pattern for pattern in self.unmatched_patterns if pattern in other.unmatched_patterns
         ]
+        self.is_complete &= other.is_complete
+        self.unavailable_servers = sorted({*self.unavailable_servers, *other.unavailable_servers})
         self.unchecked_servers = sorted({*self.unchecked_servers, *other.unchecked_servers})
         self.open_files += map(join_path, other.open_files)
         self.unflushed_files += map(join_path, other.unflushed_files)

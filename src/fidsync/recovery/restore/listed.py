@@ -16,23 +16,13 @@ from fidsync.recovery.search.points import list_points_since
 from fidsync.repository.format.catalog import get_point_ids
 
 
-def has_selected_point(selector: PointSelector) -> bool:
-    return selector.point_id is not None or selector.time_text is not None
+def list_point_ids(selector: PointSelector, items: Sequence[ListedPath]) -> set[int | None]:
+    """Return the points that `items` name, unless --point or --at replaces them.
 
-
-def select_listed_point(selector: PointSelector, items: Sequence[ListedPath]) -> PointSelector:
-    """Without --point and --at, use the point that all `items` name. It can be partial."""
-    point_ids = {item.point_id for item in items}
-    if has_selected_point(selector) or len(point_ids) != 1 or None in point_ids:
-        return selector
-    return PointSelector(point_ids.pop(), allows_pending=True)
-
-
-def needs_merge(selector: PointSelector, items: Sequence[ListedPath]) -> bool:
-    """Return whether `items` have deleted paths or several points, unless `selector` decides."""
-    has_deletions = any(item.is_deleted for item in items)
-    has_several_points = len({item.point_id for item in items}) > 1
-    return (has_deletions or has_several_points) and not has_selected_point(selector)
+    None stands for the newest point.
+    """
+    is_replaced = selector.point_id is not None or selector.time_text is not None
+    return set() if is_replaced else {item.point_id for item in items}
 
 
 def add_listed_paths(
