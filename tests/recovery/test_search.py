@@ -187,8 +187,16 @@ def test_deleted_since_equals_the_trees_of_the_points(model, run_command, strate
                 deletions[link[:2]] = links[old_id][link], old_id
     expected = {item for item in deletions.values() if item[0] not in last_paths}
     assert expected
+
+    def is_selected(old_path, point_id, root):
+        """The path is below `root`, or the nearest of its directories that remains is."""
+        current_paths, path = {fid: path for path, fid in last_paths.items()}, old_path
+        while trees[point_id][path := os.path.dirname(path)] not in current_paths:
+            pass
+        return is_within(old_path, root) or is_within(current_paths[trees[point_id][path]], root)
+
     time_text = to_datetime(START_NS + DAY_NS).isoformat()
     for path in [b"/", *sorted({os.path.dirname(path) for path, _ in expected})[-2:]]:
         items = read_json(run_command, "find", os.fsdecode(path), "--deleted-since", time_text)
         actual = sorted((os.fsencode(item["path"]), item["point_id"]) for item in items)
-        assert actual == sorted(item for item in expected if is_within(item[0], path))
+        assert actual == sorted(item for item in expected if is_selected(*item, path))

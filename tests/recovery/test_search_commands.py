@@ -150,6 +150,20 @@ def test_pending_and_excluded_paths_are_marked(model, run_command):
     assert "files can be missing" in run_command("usage").stderr
 
 
+def test_deletions_are_found_below_the_new_path_of_their_directory(model, run_command):
+    for path in ("old", "old/run", "projects"):
+        model.add_directory(path)
+    for path in ("old/result", "old/run/log", "other"):
+        model.add_file(path)
+    model.publish(START_NS)
+    model.rename("old", "projects/new")
+    for path in ("projects/new/result", "projects/new/run/log", "projects/new/run", "other"):
+        model.unlink(path)
+    model.publish(START_NS + DAY_NS)
+    for path in (b"/old", b"/projects", b"/projects/new"):
+        assert run_find(run_command, path, *SINCE) == [b"/old/result", b"/old/run", b"/old/run/log"]
+
+
 def test_deletions_are_found_across_a_failback(model, run_command):
     for name in ("kept", "deleted-before", "omitted"):
         model.add_file(name)

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +27,7 @@ class Directory(NamedTuple):
     prefix: bytes  # Its path, with a final slash.
     exclusions: Matcher
     is_pending: bool  # It or an ancestor is not listed yet, so its entries can be outdated.
+    parent_fid: int = 0  # The root has none.
 
 
 class _LinkVersion(NamedTuple):
@@ -34,6 +35,13 @@ class _LinkVersion(NamedTuple):
     end_point_id: int
     parent_fid: int
     name: bytes
+
+
+def iterate_ancestors(directories: dict[int, Directory], fid: int) -> Iterator[int]:
+    """Yield `fid`, its parent, and so on up to the root."""
+    while fid:
+        yield fid
+        fid = directories[fid].parent_fid
 
 
 def read_hints(scanner: TableScanner, fids: Fids) -> pl.DataFrame:
@@ -110,7 +118,7 @@ class DirectoryResolver:
             known[ROOT_FID] = Directory(b"/", exclusions, ROOT_FID in unread_fids)
         stack = [fid for fid in children if fid in known]
         while stack:
-            prefix, exclusions, is_pending = known[parent_fid := stack.pop()]
+            prefix, exclusions, is_pending, _ = known[parent_fid := stack.pop()]
             for name, fid in children.pop(parent_fid, ()):
                 if fid in known:
                     self.ambiguous_paths.add(prefix + name)
@@ -119,6 +127,7 @@ class DirectoryResolver:
                     prefix + name + b"/",
                     exclusions.enter_directory(name),
                     is_pending or fid in unread_fids,
+                    parent_fid,
                 )
                 stack.append(fid)
         return known

@@ -21,7 +21,11 @@ from fidsync.changelog.fid import ROOT_FID
 from fidsync.recovery.points.point import Omission
 from fidsync.recovery.points.tree import PathNotFoundError, is_invalid_entry, reject_entries
 from fidsync.recovery.progress import ReportProgress, ignore_progress
-from fidsync.recovery.search.directories import DirectoryResolver, read_link_versions
+from fidsync.recovery.search.directories import (
+    DirectoryResolver,
+    iterate_ancestors,
+    read_link_versions,
+)
 from fidsync.recovery.search.names import NamePattern
 from fidsync.recovery.search.scanning import (
     END_ID,
@@ -279,7 +283,11 @@ class _EpochSearch:
         """Return the matches among entries that have the columns of their inodes."""
         is_match = pl.all_horizontal(True, *self._query.list_inode_conditions())
         rows = self._add_paths(rows.filter(is_match | pl.col("mode").is_null()))
-        rows = rows.filter(_match_subtree(rows["path"], self._query.path))
+        is_inside = _match_subtree(rows["path"], self._query.path)
+        moved = self._select_moved_directories(rows.filter(~is_inside))
+        rows = rows.with_columns(is_inside=is_inside)
+        rows = rows.join(moved, ["point_id", "parent_fid"], "left", maintain_order="left")
+        rows = rows.filter(pl.col("is_inside") | pl.col("is_moved").is_not_null())
         lacks_inode = pl.col("mode").is_null() & ~pl.col("is_pending")
         self._problems.add_paths(Omission.NO_INODE, rows.filter(lacks_inode)["path"])
         lacks_data = has_file_type(stat.S_IFREG) & pl.col("data_version").is_null()
@@ -287,6 +295,25 @@ class _EpochSearch:
         return rows.filter(is_match).select(
             "path", "fid", *_ATTRIBUTES, "point_id", "is_pending", is_excluded=is_excluded
         )
+
+    def _select_moved_directories(self, rows: pl.DataFrame) -> pl.DataFrame:
+        """Return the parents of earlier `rows` that have since moved to or below the query's path.
+
+        A parent that was deleted has moved with its nearest ancestor that the last point has.
+        """
+        last, moved = self._points[self.view.point_id], []
+        parents = rows.filter(pl.col("point_id") < last.point_id).select("point_id", "parent_fid")
+        root_prefix = self._query.path.rstrip(b"/") + b"/"
+        for (point_id,), group in parents.unique().group_by("point_id"):
+            fids = group["parent_fid"].to_list()
+            old = self._resolver.resolve_directories(self._points[point_id], fids)
+            chains = {fid: list(iterate_ancestors(old, fid)) for fid in fids}
+            ancestor_fids = list(set(itertools.chain.from_iterable(chains.values())))
+            new = self._resolver.resolve_directories(last, ancestor_fids)
+            for fid, chain in chains.items():
+                if next(new[item] for item in chain if item in new).prefix.startswith(root_prefix):
+                    moved.append((point_id, fid))
+        return pl.DataFrame(moved, parents.schema, orient="row").with_columns(is_moved=True)
 
     def _add_paths(self, rows: pl.DataFrame) -> pl.DataFrame:
         """Add `path`, `is_pending` and `is_excluded`. Omit what the root does not reach."""
