@@ -85,6 +85,13 @@ def test_no_projection_without_the_rate_of_large_files(model, run_drill):
     assert run_drill("--max-size=1MB")["projected_seconds"] is None
 
 
+def test_drill_that_restores_nothing_does_not_pass(model, run_drill):
+    model.add_file("large", size=2 * SMALL_FILE_BYTES)
+    model.publish()
+    report = run_drill("--max-size=1MB", expected_exit_code=3)
+    assert (report["is_passed"], report["parts"]) == (False, [])
+
+
 def test_absent_path_creates_nothing(model, run_drill, tmp_path):
     model.publish()
     with pytest.raises(PathNotFoundError):

@@ -63,7 +63,8 @@ def run_command(
     """Restore a random sample and each --path, check them, and project a whole recovery.
 
     The files are written below DIRECTORY and deleted again. The report stays there, as
-    drill-TIME.json. The exit code is 3 if any entry is omitted or differs from the backup.
+    drill-TIME.json. The exit code is 3 if any entry is omitted or differs from the backup, or if
+    none was restored.
     """
     paths = tuple(normalize_path(os.fsencode(text)) for text in path_texts or [])
     max_bytes, selector = parse_size(size_text), PointSelector(point_id, time_text)
@@ -86,6 +87,8 @@ def run_command(
     opener = functools.partial(os.open, mode=0o600)  # The report can name private files.
     with open(report_path, "x", opener=opener) as file, redirect_stdout(file):
         print_json(report)
+    if not report.parts:
+        print_warning("the sample has no file, so nothing was checked; raise --max-size or --files")
     for part in report.parts:
         warn_of_omissions(part.report)
         warn_of_paths("absent, or different from the backup", part.differing_paths)

@@ -71,6 +71,7 @@ def run_drill(restore: Restore, directory: Path, file_count: int, max_bytes: int
         for name, paths in selections.items()
         if paths
     }
+    has_problems = any(p.differing_paths or p.report.has_problems for p in parts.values())
     cut_time = to_datetime(tree.point.cut_time_ns)
     return DrillReport(
         start_time=start_time,
@@ -78,7 +79,7 @@ def run_drill(restore: Restore, directory: Path, file_count: int, max_bytes: int
         point_id=tree.point.point_id,
         cut_time=cut_time,
         point_age_seconds=(start_time - cut_time).total_seconds(),
-        is_passed=not any(p.differing_paths or p.report.has_problems for p in parts.values()),
+        is_passed=bool(parts) and not has_problems,
         named_paths=list(restore.required_paths),
         worker_count=restore.pool.count_workers(),
         parts=list(parts.values()),
