@@ -14,6 +14,7 @@ import subprocess
 import pytest
 
 from fidsync.cli import restore_output
+from fidsync.encoding import decode_msgpack
 from fidsync.errors import ConfigurationError
 from fidsync.recovery.destination import forecast, tasks
 from fidsync.recovery.destination.index import DestinationError, DestinationState, Listing
@@ -138,6 +139,10 @@ def test_crash_at_every_step_keeps_the_writes_of_a_job(model, tmp_path, crash_af
 
 
 def test_killed_hosts_keep_their_point_and_the_writes_of_a_job(model, repository_arguments, output):
+    def has_completed_stage():
+        paths = output.glob(f".fidsync-staging-*/{stages.STAGES_NAME}")
+        return any(decode_msgpack(path.read_bytes(), stages._Record, "").results for path in paths)
+
     add_projects(model)
     for index in range(1500):  # The rest takes several tasks.
         model.add_file(f"home/{index}", b"%d" % index)
@@ -149,7 +154,7 @@ def test_killed_hosts_keep_their_point_and_the_writes_of_a_job(model, repository
     with open(reader), open(writer, "wb", buffering=0) as pipe:
         pipe.write(bytes(fcntl.fcntl(pipe, fcntl.F_GETPIPE_SZ)))  # The first announcement blocks.
         with start_fidsync(*arguments, stdout=pipe) as process:
-            wait_until((output / "projects/ocean").exists, 120)
+            wait_until(has_completed_stage, 120)
             process.kill()
     run_job(output / "projects/ocean")
     model.unlink("projects/notes")
@@ -345,6 +350,30 @@ def test_emptied_destination_is_filled_again(model, run_command, output, interru
     shutil.rmtree(output / "projects")
     run_command("restore", *FIRST_OPTIONS, output)
     assert_trees_equal(output, model.describe_tree())
+
+
+def test_resumed_stage_names_deleted_staged_files(run_command, output, interrupt_second_stage):
+    [path] = output.glob(".fidsync-staging-*/command-stage-1/projects/ice/input")
+    path.unlink()
+    result = run_command("restore", *FIRST_OPTIONS, output, expected_exit_code=3)
+    assert "projects/ice (entries: 2, omitted: 1)" in result.stdout
+    assert re.search("deleted during the restore.*projects/ice/input", result.stderr)
+
+
+def test_resumed_stage_names_deleted_files_of_its_merge(model, run_command, output, monkeypatch):
+    def merge_and_fail(*arguments, merge=stages.merge_directory, **options):
+        yield from merge(*arguments, **options)
+        if (output / "home").exists():
+            create_failure(errno.EIO)()
+
+    add_projects(model)
+    with monkeypatch.context() as patch, pytest.raises(OSError):
+        patch.setattr(stages, "merge_directory", merge_and_fail)
+        run_command("restore", *FIRST_OPTIONS, output)
+    shutil.rmtree(output / "home")
+    result = run_command("restore", "--json", *FIRST_OPTIONS, output, expected_exit_code=3)
+    lost_paths = [file["path"] for file in json.loads(result.stdout)["lost_files"]]
+    assert lost_paths == ["home", "home/large", "home/linked"]
 
 
 def test_deleted_staging_directory_is_refused(run_command, output, interrupt_second_stage):

@@ -3,6 +3,7 @@
 import os
 import stat
 from collections.abc import Iterator
+from contextlib import closing
 from typing import NamedTuple
 
 from pyroaring import BitMap64
@@ -10,7 +11,11 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import has_file_type, select_fids
 from fidsync.recovery.destination.attributes import SPECIAL_FILE_ACTION
 from fidsync.recovery.destination.batches import read_batch
-from fidsync.recovery.destination.directories import Directories
+from fidsync.recovery.destination.directories import (
+    DIRECTORY_FLAGS,
+    Directories,
+    closing_descriptor,
+)
 from fidsync.recovery.destination.index import (
     DestinationIndex,
     DestinationState,
@@ -40,6 +45,7 @@ class PresenceTask(NamedTuple):
     batch_id: int | None
     first_fid: int = 0
     last_fid: int = 0
+    may_be_merged: bool = False  # An entry is then also present if the existing directory has it.
 
 
 class AbsentLink(NamedTuple):
@@ -63,12 +69,19 @@ def find_absent_links(task: PresenceTask) -> list[AbsentLink]:
             rows = index.connection.execute(query, [task.first_fid, task.last_fid]).fetchall()
         else:
             rows = read_batch(index, "written_batches", task.batch_id).sort("parent_fid").rows()
-        return [
+        links = [
             AbsentLink(fid, Link(parent_fid, name))
             for fid, parent_fid, name in rows
             if _is_absent(directories, parent_fid, name)
             and not index.is_lost(Link(parent_fid, name))
         ]
+        if not (task.may_be_merged and (path := task.update.existing_directory)):
+            return links
+        with (
+            closing_descriptor(os.open(path, DIRECTORY_FLAGS)) as root,
+            closing(Directories(index, task.update.target.root_fid, root)) as existing,
+        ):
+            return [item for item in links if _is_absent(existing, *item.link)]
 
 
 def record_absent_links(

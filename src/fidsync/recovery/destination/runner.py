@@ -106,11 +106,14 @@ class UpdateRunner:
                     self._report_progress(step.description, completed_cost, total_cost)
             state.step_index, state.resume_key = state.step_index + 1, FIRST_KEY
 
-    def check_presence(self) -> None:
+    def check_presence(self, *, may_be_merged: bool = False) -> None:
         """Record each written entry that the tree lacks as lost, without a commit."""
         index, state = self._index, self._state
         index.connection.execute("PRAGMA cache_spill = OFF")  # Workers are reading the file.
-        tasks = list(list_presence_tasks(self._update, index))
+        tasks = [
+            task._replace(may_be_merged=may_be_merged)
+            for task in list_presence_tasks(self._update, index)
+        ]
         # A small restore has one task of each kind, and must not start processes for them.
         pool = self._pool if len(tasks) > 2 else WorkerPool(1)
         for count, (task, links) in enumerate(pool.run_tasks(find_absent_links, tasks), 1):

@@ -360,7 +360,8 @@ class Restore:
             report = _recreate_report(marker, tree, root)
         else:
             with open_index(index_path) as index:
-                # An interrupted merge can have moved staged entries. Its second pass checks.
+                # An interrupted merge can have moved staged entries. Its second pass checks,
+                # but a stage has none.
                 may_be_merged = bool(state and existing and not restarts)
                 if (
                     not state
@@ -371,8 +372,8 @@ class Restore:
                 # Only now can another host find the label.
                 hold_point(self.repository, self.manifest, label, tree.point.point_id, self.warn)
                 runner = self._run_update(destination, existing, index, state, tree)
-                if not may_be_merged:
-                    runner.check_presence()
+                if not may_be_merged or self.earlier_stages:
+                    runner.check_presence(may_be_merged=may_be_merged)
                 report = self._create_report(index, state, tree)
                 if existing:
                     save_deferred_flags(index, destination.descriptor, destination.path.parent)
