@@ -13,22 +13,13 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.ancestors import LinkReader
 from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
 from fidsync.changelog.dirty import union_dirty_sets
-from fidsync.changelog.fid import (
-    MAX_FID,
-    slice_fids,
-    take_first_fids,
-    take_spread_fids,
-    union_bitmaps,
-)
+from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids, take_spread_fids
 from fidsync.changelog.indexes import IndexRange
 from fidsync.control.segments import split_range
 from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import (
-    CheckLinkCounts,
-    CheckLinks,
     FidPage,
     InodeSelection,
     Lookup,
@@ -42,6 +33,8 @@ from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.protocol.tasks import (
     InodeResult,
     InodeTask,
+    LinkResult,
+    LinkTask,
     ListResult,
     ListTask,
     ScanResult,
@@ -63,7 +56,6 @@ from fidsync.sender.window.partitions import ServerSplitter, regroup_by_server
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (2048, 25_000)
-_LINK_COUNTS_PER_REQUEST = (200_000, 200_000)
 _MAX_BUFFERED_SCAN_RESULTS = 256
 # The weights of a smaller window pass through the coordinator, which saves a round of the store.
 _MAX_FORWARDED_RECORD_COUNT = 1_000_000
@@ -92,6 +84,12 @@ class InodeHints(NamedTuple):
     template: InodeTask  # Its sets cover the whole window.
     has_lost_inodes: bool  # Any `inodes` row of the base may be outdated.
     split_by_server: ServerSplitter
+
+    def create_task(self, fids: BitMap64) -> InodeTask:
+        task = replace(self.template, fids=fids)
+        if self.has_lost_inodes:
+            task = replace(task, damaged_fids=fids - task.created_fids)
+        return restrict_task(task, fids)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -192,34 +190,22 @@ class WindowSteps:
         replies = (self.lookup(LookupAncestors(part)) for part in parts)
         return pl.concat([ENTRY_SCHEMA.to_frame(), *map(decode_frame, replies)]).unique()
 
-    def select_miscounted(self, fids: BitMap64, runs: list[Run]) -> BitMap64:
-        """Return the `fids` that have too many names in the point that `runs` create."""
-        runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
-        requests = (
-            CheckLinkCounts(
-                self.plan.point_id, [run for run in runs if run.overlaps_fids(part)], part
-            )
-            for part in self._partition_fids(fids, _LINK_COUNTS_PER_REQUEST)
-        )
-        return union_bitmaps(map(self.lookup, requests))
-
-    def select_mislinked(
-        self, fids: BitMap64, runs: list[Run], read_links: LinkReader, ignored_directories: BitMap64
-    ) -> BitMap64:
-        """Return the `fids` with a name in the point that `runs` create that `read_links` omits."""
+    def check_links(
+        self, fids: BitMap64, runs: list[Run], ignored_directories: BitMap64
+    ) -> LinkResult:
+        """Compare the links to `fids` with their names in the point that `runs` create."""
         entry_runs = [run for run in runs if run.table == ENTRIES.name]
-        runs = [run for run in runs if run.table == PARENTS.name]
-        requests = (
-            CheckLinks(
-                self.plan.point_id,
-                [*entry_runs, *(run for run in runs if run.overlaps_fids(part))],
+        runs = [run for run in runs if run.table in (INODES.name, PARENTS.name)]
+        tasks = (
+            LinkTask(
+                self.window,
                 part,
-                encode_frame(read_links(part)),
+                [*entry_runs, *(run for run in runs if run.overlaps_fids(part))],
                 ignored_directories,
             )
             for part in self._partition_fids(fids, _INODES_PER_TASK)
         )
-        return union_bitmaps(map(self.lookup, requests))
+        return LinkResult().merge_results(result for _, result in self.run_tasks(tasks, 0))
 
     def copy_inodes(
         self,
@@ -229,9 +215,7 @@ class WindowSteps:
         run_tasks: Callable[[Sequence[Request[Any]]], list[TaskResult]] | None = None,
     ) -> tuple[InodeResult, ReduceResult]:
         """Senders copy `fids` while receivers execute `reduce_tasks`."""
-        template = replace(hints.template, fids=fids)
-        if hints.has_lost_inodes:
-            template = replace(template, damaged_fids=fids - template.created_fids)
+        template = hints.create_task(fids)
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
         partitions = regroup_by_server(partitions, hints.split_by_server)
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
@@ -287,11 +271,14 @@ class WindowSteps:
         weights: WeightsResult,
         ignored_directories: BitMap64,
         listed_directories: BitMap64,
+        task_rows: int | None = None,
     ) -> list[ReduceTask]:
+        """By default, the tasks are small enough to occupy all slots."""
         if not (weights.runs or weights.weights or listed_directories):
             return []
         samples = sorted(weights.sample_keys)
-        task_rows = self._choose_task_size(len(samples) * ROWS_PER_SAMPLE, _WEIGHTS_PER_TASK)
+        row_count = len(samples) * ROWS_PER_SAMPLE
+        task_rows = task_rows or self._choose_task_size(row_count, _WEIGHTS_PER_TASK)
         step = -(-task_rows // ROWS_PER_SAMPLE)
         frames, tasks = list(map(decode_frame, weights.weights)), []
         for start, end in itertools.pairwise([None, *dict.fromkeys(samples[step::step]), None]):
