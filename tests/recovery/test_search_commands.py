@@ -343,6 +343,21 @@ def test_cost_follows_the_subtree(model, run_command, monkeypatch, tmp_path):
         assert len(groups) < 10, arguments  # Of 500.
 
 
+def test_scan_for_include_keeps_pending_and_excluded_paths(model, run_command, tmp_path):
+    model.exclude_patterns = ["/scratch"]
+    for path in ("a", "a/b", "c", "d", "scratch"):
+        model.add_directory(path)
+    for path in ("d/match", "scratch/match"):
+        model.add_file(path, b"x")
+    model.pending[model.resolve_path("a/b")] = 0
+    model.pending[model.add_file("c/match", size=5)] = 5
+    model.publish()
+    arguments = "restore", "--partial", "--include=match", tmp_path / "output"
+    report = read_json(run_command, *arguments, expected_exit_code=3)
+    assert [file["path"] for file in report["pending_files"]] == ["a/b", "c/match"]
+    assert read_files(tmp_path / "output") == {b"d/match": b"x"}
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_scan_for_include_changes_no_restore(model, run_command, monkeypatch, tmp_path, seed):
     publish_history(model, seed, 6)
