@@ -150,6 +150,20 @@ def test_pending_and_excluded_paths_are_marked(model, run_command):
     assert "files can be missing" in run_command("usage").stderr
 
 
+def test_deletions_are_found_below_the_new_path_of_their_directory(model, run_command):
+    for path in ("old", "old/run", "projects"):
+        model.add_directory(path)
+    for path in ("old/result", "old/run/log", "other"):
+        model.add_file(path)
+    model.publish(START_NS)
+    model.rename("old", "projects/new")
+    for path in ("projects/new/result", "projects/new/run/log", "projects/new/run", "other"):
+        model.unlink(path)
+    model.publish(START_NS + DAY_NS)
+    for path in (b"/old", b"/projects", b"/projects/new"):
+        assert run_find(run_command, path, *SINCE) == [b"/old/result", b"/old/run", b"/old/run/log"]
+
+
 def test_deletions_are_found_across_a_failback(model, run_command):
     for name in ("kept", "deleted-before", "omitted"):
         model.add_file(name)
@@ -327,6 +341,21 @@ def test_cost_follows_the_subtree(model, run_command, monkeypatch, tmp_path):
         groups.clear()
         assert len(run_command(*arguments).stdout.splitlines()) == line_count
         assert len(groups) < 10, arguments  # Of 500.
+
+
+def test_scan_for_include_keeps_pending_and_excluded_paths(model, run_command, tmp_path):
+    model.exclude_patterns = ["/scratch"]
+    for path in ("a", "a/b", "c", "d", "scratch"):
+        model.add_directory(path)
+    for path in ("d/match", "scratch/match"):
+        model.add_file(path, b"x")
+    model.pending[model.resolve_path("a/b")] = 0
+    model.pending[model.add_file("c/match", size=5)] = 5
+    model.publish()
+    arguments = "restore", "--partial", "--include=match", tmp_path / "output"
+    report = read_json(run_command, *arguments, expected_exit_code=3)
+    assert [file["path"] for file in report["pending_files"]] == ["a/b", "c/match"]
+    assert read_files(tmp_path / "output") == {b"d/match": b"x"}
 
 
 @pytest.mark.parametrize("seed", range(4))
