@@ -375,3 +375,18 @@ def test_pruning_rewrites_a_run_only_after_an_eighth_of_the_retention(repository
         for seconds in (440, 460)
     ]
     assert merges == [None, Merge([run], 2, [])]
+
+
+def test_plan_requires_the_feature_without_a_run(repository):
+    """Release 0.3 would take the new fields of the cut and of its point for damage."""
+    Window(repository)
+    assert not list_runs(repository)
+    assert repository.read_manifest().required_features == ["patches"]
+
+
+def test_failback_requires_the_feature_without_a_run(repository):
+    Window(repository).publish()
+    repository.chain.commit(lambda manifest: replace(manifest, required_features=[]))
+    repository.promote_backup()
+    repository.begin_epoch("other", "fidsync")
+    assert repository.read_manifest().required_features == ["patches"]
