@@ -11,6 +11,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import ENTRY_SCHEMA
 from fidsync.config import ReplicationConfig
 from fidsync.protocol.receiver import CheckLinks, LookupInodes
+from fidsync.protocol.sender import Sync
 from fidsync.receiver import reduce
 from fidsync.sender.reconciliation import walk as walk_module
 from fidsync.sender.reconciliation.pipeline import WalkPipeline
@@ -21,6 +22,7 @@ from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path
 from tests.faults.simulation.scheduler import LocalExecutor
 from tests.faults.simulation.source import MemorySnapshot
+from tests.faults.simulation.steps import SHARED_DIRECTORIES
 from tests.faults.test_missing_data import assert_replicated, create_directories, get_fid
 from tests.faults.wrapping import patch_function
 
@@ -202,3 +204,34 @@ def test_share_of_a_full_walk_follows_the_time(
     with mock.patch("time.time_ns", return_value=(age_seconds + delay_seconds) * 10**9):
         share = WalkShare(plan, walk, budget, read_clock)
     assert [share.is_spent(50_000_000) for _ in range(2)] == [False, True]
+
+
+def test_name_is_removed_if_a_later_window_finds_its_inode_absent():
+    with create_simulation(1, **FAST_OPTIONS) as simulation:
+        exceed_the_share_with_one_directory(simulation)
+        parent_fid = simulation.source.model.inodes[SHARED_DIRECTORIES[0]].fid
+        with add_listed_entry(entry := (parent_fid, b"dangling", absent_fid := 1 << 62)):
+            while absent_fid not in simulation.run_cycle().position.walk.pending_fids:
+                pass
+            position = finish_walk(simulation)
+        assert position.dangling_entries == [entry]
+        simulation.finish_replication()
+        with simulation.open_repository().open_point() as view:
+            assert view.lookup_entry(parent_fid, b"dangling") is None
+
+
+@pytest.mark.parametrize("accepts_partial", [False, True])
+def test_sync_of_a_path_shortens_the_share_of_a_full_walk(accepts_partial):
+    def read_inodes(original, snapshot, fids):
+        simulation.clock.advance_time(1)
+        return original(snapshot, fids)
+
+    with (
+        create_simulation(1, **FAST_OPTIONS | {"window_budget_seconds": 10}) as simulation,
+        patch_function(MemorySnapshot, "read_inodes", read_inodes),
+    ):
+        create_directories(simulation, "/".join("a" * 12))
+        request = Sync("request", keep_snapshot=False, accepts_partial=accepts_partial)
+        simulation._coordinator.sync_requests.poll_request(request)
+        assert bool(simulation.run_cycle().position.walk) == accepts_partial
+        assert_replicated(simulation)
