@@ -96,7 +96,8 @@ Each worker process now stays on one core, with 32 threads, and there are up to 
 test), of which all but one were discarded. That failed one benchmark run, once a pool owned the queue of cores.
 
 `benchmarks.agent --files 10000`, alternately: 615, 445 and 613 inodes/s before, and 3,374, 3,782 and 3,088 after. On two cores the old reader used no
-worker process, so this overstates the gain on a large host, where we have not run it.
+worker process, so this overstates the gain on a large host. On 32 cores, `--files 60000` gave 44,533, 46,665 and 45,841 inodes/s. The old reader
+was not run beside it; it had reached 9,600 to 15,000. Two runs with the default size hit our limit of 60 s and gave no figure.
 
 Opening a file without the `O_PATH` lookup saved 2 of its 7 calls to the MDT in the guest. It would also open and close unlinked inodes on a read-only
 target, which we did not want to risk.
@@ -120,3 +121,12 @@ A first run of the second row, with 8 storage servers, gave 81 s. The simulator 
 and the profile now has its own mount. Its cuts were also about 50 s apart, which we did not explain: we had kept no log, and slow first barriers are the suspect.
 
 Both frozen shares exceed 4%. The runs are short, and begin just after the first cut, whose interval ignores its single barrier. No long run has checked the share.
+
+One run of the second row at 40,000 changes/s (`--output-lifetime 300 --duration 200 --nodes 4 --storage-processes 8`, 32 cores) had an initial sync of 68 s,
+and failed after 397 s with a refused connection to a simulated server. We kept only the end of its output, so the cause and the ages are unknown.
+
+## A mount during the destruction
+
+In the guest, a test destroyed a snapshot while its background mount was registering MDT0000. The MGS logged the erasure 28 ms before `mgs_target_reg`,
+the configuration still existed, and `destroy_snapshot` failed. It now waits for the mount in its own process. A mount by another sender can still
+cause that error, after which the snapshot stays listed and the caller retries.
