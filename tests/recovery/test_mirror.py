@@ -354,7 +354,8 @@ def test_running_mirror_waits_for_an_unmounted_repository(
     with start_fidsync("mirror", *repository_arguments, destination, stderr=PIPE) as process:
         wait_until(lambda: read_point_id(destination) == point_id)
         root.rename(tmp_path / "unmounted")
-        assert "waits for the repository" in process.stderr.readline()
+        lines = (line for line in process.stderr if "inspection failed: " not in line)
+        assert "waits for the repository" in next(lines)
         (tmp_path / "unmounted").rename(root)
         model.add_file("after", b"after")
         point_id = model.publish()

@@ -44,7 +44,7 @@ class Inspector:
             found = self._compare_batches(state, start_time + _STEP_SECONDS)
             delay_seconds *= state.is_modified or not state.inspected_fid
         except (FidsyncError, OSError) as error:  # The next pass tries that batch again.
-            logger.warning("mirror inspection failed", extra={"error": str(error)})
+            logger.warning("mirror inspection failed: %s", error)
         if (state.inspected_fid, state.is_modified) != old_position:
             self._index.commit_state(state)
         duration = time.monotonic() - start_time
