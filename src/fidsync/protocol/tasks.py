@@ -117,6 +117,7 @@ class ChunkResult(TaskResult, frozen=True):
     remaining: list[bytes] = []  # Frames of the ranges that were not copied.
     unreadable_fids: BitMap64 = default_to_empty()
     unavailable_fids: BitMap64 = default_to_empty()
+    pack_sizes: list[int] = []  # The `pack_bytes` of each task's process, at the task's end.
 
 
 class ChunkTask(Request[ChunkResult]):
