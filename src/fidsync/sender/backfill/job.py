@@ -68,6 +68,8 @@ class BackfillJob:
         self._page_runs = BitMap64()  # Those that the lookups of pending ranges have read.
         self._rows = PENDING.schema.to_frame()  # Read, and still live.
         self._running_count = 0
+        # A coordinator with workers sends no packs, so only the results show the link's rate.
+        self._pack_bytes = executor.pack_bytes
 
     def run_batches(self) -> Iterator[ReplicationState]:
         """Yield the state after each commit. The last one ends the job."""
@@ -77,6 +79,7 @@ class BackfillJob:
         for task, result in self._executor.run_tasks(self._create_tasks()):
             completed.append((cast(ChunkTask, task), result))
             self._running_count -= 1
+            [self._pack_bytes] = result.pack_sizes
             if commit and commit.done():
                 yield commit.result()
                 commit = None
@@ -101,7 +104,7 @@ class BackfillJob:
             while queue.cost_bytes:
                 # The last tasks shrink, so that all senders finish together. Below one pack, their
                 # fixed cost would leave the link idle.
-                pack_bytes = max(self._executor.pack_bytes, BLOCK_BYTES)
+                pack_bytes = max(self._pack_bytes, BLOCK_BYTES)
                 max_bytes = pack_bytes + _PACKS_PER_TASK * (pack_bytes - BLOCK_BYTES)
                 size = min(max(queue.cost_bytes // self._slot_count, pack_bytes), max_bytes)
                 task = create_chunk_task(

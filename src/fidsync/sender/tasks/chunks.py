@@ -104,6 +104,7 @@ def copy_chunks(context: TaskContext, task: ChunkTask) -> ChunkResult:
         [encode_frame(remaining[RANGE_SCHEMA.names()])] if len(remaining) else [],
         unreadable_fids,
         unavailable_fids,
+        [context.backup.pack_bytes],
     )
 
 
