@@ -33,6 +33,16 @@ INVOCATIONS = [
         "--delay-seconds 0 --repeats 1",
         "JOB_COUNT = 8",
     ),
+    Invocation(
+        "benchmarks/search.py",
+        "build {} --files 4000 --points 20 --changes 400 --processes 1"
+        " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
+    ),
+    Invocation(
+        "benchmarks/verification.py",
+        "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
+        "--duration 1",
+    ),
     Invocation("benchmarks/failover.py", "--files 200"),
     Invocation(
         "benchmarks/large_repository.py",
@@ -48,6 +58,7 @@ INVOCATIONS = [
         " && windows --count 2 --writes 200 && mix --duration 2 --phases 2 --rate 10",
         "FILES = {'small': (2, 1 << 17), 'large': (1, 1 << 21), 'header': (2, 4096)}",
     ),
+    Invocation("benchmarks/initial_sync.py", "--base-files 2000 --shards 2 --storage-nodes 1"),
     Invocation("benchmarks/isolation.py", "unreadable --rate 50 --files 200 --time-scale 0.01"),
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
@@ -85,6 +96,10 @@ INVOCATIONS = [
     ),
     Invocation("benchmarks/encryption.py", "--mebibytes 8 --repeats 1"),
     Invocation("benchmarks/failback_copy.py", "--files 200 --runs 1"),
+    Invocation(
+        "benchmarks/flagged_directories.py",
+        "--files 4000 --directories 2 --changes 400 --cap 50 --outages 1 --rate 100 --duration 1",
+    ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",
@@ -108,6 +123,11 @@ INVOCATIONS = [
         "benchmarks/recovery_start.py",
         "{} --repeats 1",
         "INODES_PER_RUN = 1000; DIRECTORIES_PER_RUN = 200",
+    ),
+    Invocation(
+        "benchmarks/restore.py",
+        "prepare {} --periods 11 && run {} shared compact --cores 1 --delay-seconds 0",
+        "FILES_PER_JOB = 1",
     ),
     Invocation("benchmarks/roofline.py", "--files 200", SMALL_SEGMENTS),
     Invocation(
@@ -158,6 +178,7 @@ INVOCATIONS = [
         "--rows 20000 --windows 3 --nodes 1",
         "BUILD_FILES_PER_WINDOW = 2000; STEADY_FILES_PER_WINDOW = 200; LOOKUP_COUNT = 5",
     ),
+    Invocation("experiments/bulk_compaction.py", "--windows 3 --window-runs 4"),
     Invocation("experiments/history_lookups.py", "--versions 100 --files 2"),
     Invocation("experiments/chunking.py", constants="FILE_BYTES = 8 * MIB; GRID_SHAPE = (36, 72)"),
     Invocation("experiments/codec_choice.py", "docs/*.md"),

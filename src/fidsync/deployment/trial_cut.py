@@ -39,7 +39,10 @@ def check_cut(config: Config) -> list[Finding]:
 
 def predict_point_age(times: CutTimes, config: Config) -> Finding:
     cut_seconds = sum(times)
-    interval = max(compute_cut_interval([times.barrier_seconds], config.replication), cut_seconds)
+    interval = compute_cut_interval(
+        [times.barrier_seconds], times.mount_seconds, config.replication
+    )
+    interval = max(interval, cut_seconds)
     loaded_interval = max(interval, cut_seconds / (1 - _WINDOW_SHARE))
     loaded_age = loaded_interval * (1 + _WINDOW_SHARE) + cut_seconds
     description = (
@@ -61,7 +64,13 @@ def _measure_cut(source: Source, config: Config) -> CutTimes:
     name = format_trial_name(settings.consumer, time.time_ns())
     timeout_seconds = max(settings.barrier_timeout_seconds, settings.max_barrier_timeout_seconds)
     source.prepare_barrier()
-    barrier = retry_barrier_conflicts(lambda: source.freeze(timeout_seconds, name), timeout_seconds)
+    return retry_barrier_conflicts(
+        lambda: _measure_snapshot(source, name, timeout_seconds), timeout_seconds
+    )
+
+
+def _measure_snapshot(source: Source, name: str, timeout_seconds: float) -> CutTimes:
+    barrier = source.freeze(timeout_seconds, name)
     try:
         try:
             source.create_snapshot(name, barrier)

@@ -12,6 +12,7 @@ from fidsync.protocol.receiver import EntryKey, Predecessor
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.repository.format.position import Entry
 from fidsync.repository.format.rollback import RollbackProgress
+from fidsync.repository.format.runs import Run
 from fidsync.rpc.protocol import Request
 
 
@@ -36,6 +37,8 @@ class ScanResult(WeightsResult, frozen=True):
     dirty_sets: list[DirtySet] = []
     flagged_directories: BitMap64 = default_to_empty()  # Some of their records were summarized.
     recheck_fids: BitMap64 = default_to_empty()
+    straddled_fids: BitMap64 = default_to_empty()  # Created in a flag that starts earlier.
+    recently_written_fids: BitMap64 = default_to_empty()  # Past `ScanTask.write_back_index`.
 
 
 class ScanTask(Request[ScanResult]):
@@ -48,6 +51,40 @@ class ScanTask(Request[ScanResult]):
     recheck_index: int
     boot_id: str = ""  # Of the shard at the cut, if known.
     may_return_weights: bool = False  # The coordinator can hold those of the whole window.
+    write_back_index: int | None = None  # See `WriteBack`.
+
+
+class LocateResult(TaskResult, frozen=True):
+    directories: BitMap64 = default_to_empty()
+
+
+class LocateTask(Request[LocateResult]):
+    """Find at least the directories in which the segment of `scan` changes a name of `fids`."""
+
+    window: WindowId
+    scan: ScanTask
+    fids: BitMap64
+
+
+class ResolveResult(WeightsResult, frozen=True):
+    parent_fids: BitMap64 = default_to_empty()  # The directories of the weights.
+    untrusted_fids: BitMap64 = default_to_empty()  # They have no weights.
+
+
+class ResolveTask(Request[ResolveResult], kw_only=True):
+    """Give +1 to each link of `fids` in the snapshot, and -1 to each in the base.
+
+    All sets are subsets of `fids`.
+    """
+
+    window: WindowId
+    fids: BitMap64
+    absent_fids: BitMap64  # Not in the snapshot.
+    single_link_fids: BitMap64  # See `InodeResult`.
+    created_fids: BitMap64  # Not in the base.
+    renamed_fids: BitMap64
+    straddled_fids: BitMap64  # See `ScanResult`.
+    outdated_fids: BitMap64  # Unread in the base, so their `inodes` row can be outdated.
 
 
 class ListResult(WeightsResult, frozen=True):
@@ -55,6 +92,7 @@ class ListResult(WeightsResult, frozen=True):
     dangling_entries: list[Entry] = []  # Some of those that were omitted.
     dangling_parent_fids: BitMap64 = default_to_empty()  # The directories of all omitted entries.
     unlistable_fids: BitMap64 = default_to_empty()  # If there is one, the result has no entries.
+    suspect_fids: BitMap64 = default_to_empty()  # See `ListTask.checks_links`.
 
 
 class ListTask(Request[ListResult]):
@@ -63,6 +101,21 @@ class ListTask(Request[ListResult]):
     window: WindowId
     directories: BitMap64
     dangling_fids: BitMap64  # They have no inode, so their entries are omitted.
+    checks_links: bool = False  # Report the children whose links do not confirm their entries.
+
+
+class LinkResult(TaskResult, frozen=True):
+    mislinked_fids: BitMap64 = default_to_empty()  # They have a name that their links omit.
+    miscounted_fids: BitMap64 = default_to_empty()  # They have too many names.
+
+
+class LinkTask(Request[LinkResult]):
+    """Compare the snapshot's links to `fids` with their names once `runs` are added to the base."""
+
+    window: WindowId
+    fids: BitMap64
+    runs: list[Run]
+    ignored_directories: BitMap64  # See `CheckLinks`.
 
 
 class InodeResult(TaskResult, frozen=True):
@@ -81,6 +134,7 @@ class InodeResult(TaskResult, frozen=True):
     searched_fids: BitMap64 = default_to_empty()  # By name, which found the `predecessors`.
     predecessors: list[tuple[int, Predecessor]] = []
     skipped_count_changes: list[tuple[str, int]] = []  # With their `SkipReason`.
+    single_link_fids: BitMap64 = default_to_empty()  # The snapshot gives them exactly one name.
 
 
 class InodeTask(Request[InodeResult], kw_only=True):
@@ -106,6 +160,7 @@ class InodeTask(Request[InodeResult], kw_only=True):
     has_skipped_files: bool  # In the base.
     max_data_seconds: float  # Further small files are reported as spans.
     rollback: RollbackProgress | None = None  # Before this window.
+    expects_new_files: bool = False  # The base presumably lacks all `fids`.
 
     def add_unverified_fids(self, fids: BitMap64) -> "InodeTask":
         return replace(

@@ -36,6 +36,7 @@ from fidsync.sender.members import SenderMembers
 from fidsync.sender.uplink import Uplink
 from fidsync.sender.worker import SenderState, TaskServer, WorkerReport
 from fidsync.source.interface import Source
+from fidsync.source.progress import progress_scope
 
 logger = logging.getLogger(__name__)
 
@@ -131,6 +132,8 @@ class Sender:
         if len(config.senders) > 1:
             self._start_loop("isolation", self._check_isolation, _POLL_INTERVAL_SECONDS)
         self._start_loop(_SERVER_CHECK, self._source.check_servers, _POLL_INTERVAL_SECONDS * 2)
+        if (history := self._coordinator.index_history).flush_seconds:
+            self._start_loop("index history", self._sample_indexes, history.interval_seconds)
         for index, shard in enumerate(self._source.shards):
             is_preferred = config.senders[index % len(config.senders)] == node
             limiter = BacklogLimiter(shard, config.replication, is_preferred)
@@ -174,7 +177,11 @@ class Sender:
         is_cut_due = coordinator.sync_requests.wait_for_cut(delay_seconds)
         self._cycle_token = CancellationToken()
         try:
-            with self._cycle_lock, cancellation_scope(self._cycle_token):
+            with (
+                self._cycle_lock,
+                cancellation_scope(self._cycle_token),
+                progress_scope(self._progress.record_completion),
+            ):
                 self._load_controls()
                 self._check_coordinator()
                 if is_cut_due:
@@ -214,6 +221,10 @@ class Sender:
         if is_stalled and self._lease.is_held:
             self._coordinator.release_stalled_snapshots()
             self._progress.reset_timeout()
+
+    def _sample_indexes(self) -> None:
+        if self._lease.is_held:
+            self._coordinator.index_history.sample_indexes()
 
     def _should_yield_lease(self) -> bool:
         is_slow = self._senders.is_slow(self._node.name)

@@ -46,6 +46,7 @@ class LogState(msgspec.Struct, frozen=True):
 class _BarrierScope(msgspec.Struct, frozen=True, kw_only=True):
     # Configured names of the storage servers that are down, which the cut omits.
     unavailable_servers: list[str] = []
+    mount_seconds: float = 0.0  # How long earlier snapshots took to become readable, if known.
 
 
 class Barrier(_BarrierScope, frozen=True):
@@ -140,7 +141,14 @@ class Snapshot(Protocol):
         """Return `ENTRY_SCHEMA` rows for all links to `fids`, in any order. The root has none.
 
         No storage server is called. Raises `UnreadableFileError` if the links of an inode are
-        damaged.
+        damaged. If the source cannot store all links of an inode, `count_links` reveals that.
+        """
+
+    def count_links(self, fids: BitMap64) -> pl.DataFrame:
+        """Return `LINK_COUNT_SCHEMA` rows in any order, omitting absent and unlinked inodes.
+
+        A directory has a count of 1. The result does not depend on `list_links`. No storage server
+        is called. Raises `UnreadableFileError` if an inode cannot be read.
         """
 
     def select_unavailable(self, fids: BitMap64) -> BitMap64:
@@ -178,6 +186,12 @@ class Snapshot(Protocol):
 
         `cursor` is that of `Source.list_unlogged_changes` for an earlier snapshot. The result does
         not depend on records, and is None if unknown. It has all inodes of shards added since.
+        """
+
+    def list_past_changes(self, cursor: bytes) -> BitMap64 | None:
+        """Like `list_changed_inodes`, with the files whose data changed, for a released `cursor`.
+
+        Return None if the source no longer has the tracking state of `cursor`.
         """
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
@@ -258,6 +272,7 @@ class Source(Protocol):
         """A name may end with 16 hexadecimal digits, an underscore and the number of a slot.
 
         Of the snapshots whose names differ only in those 16 digits, one is readable at a time.
+        After `BarrierConflictError`, no server has the snapshot, and the cut can be repeated.
         """
 
     def list_snapshots(self) -> list[str]:

@@ -47,12 +47,14 @@ class UpdateRunner:
         *,
         existing: Destination | None = None,
         records_signatures: bool = False,
+        add_cost: Callable[[int], None] = lambda _cost: None,
     ) -> None:
         assert state.target is not None
         self._destination = destination
         self._index = index
         self._state = state
         self._pool = pool
+        self._add_cost = add_cost
         self._report_progress = report_progress
         self._update = UpdateContext(
             view,
@@ -75,6 +77,7 @@ class UpdateRunner:
             for task, result in self._run_with_checkpoints(write_batch, tasks):
                 lost_count = sum(problem.kind == ProblemKind.LOST for problem in result.problems)
                 state.batched_count += remove_batch(index, task) - lost_count
+                self._add_cost(task.cost)
                 self._report_progress("Writing small files", state.batched_count, None)
             if state.listing.levels:
                 planner.plan_round(self._update.view, self._pool)
@@ -99,14 +102,18 @@ class UpdateRunner:
                 for task, _ in self._run_with_checkpoints(step.run_task, tasks):
                     state.resume_key = task.end_key
                     completed_cost += task.cost
+                    self._add_cost(task.cost)
                     self._report_progress(step.description, completed_cost, total_cost)
             state.step_index, state.resume_key = state.step_index + 1, FIRST_KEY
 
-    def check_presence(self) -> None:
+    def check_presence(self, *, may_be_merged: bool = False) -> None:
         """Record each written entry that the tree lacks as lost, without a commit."""
         index, state = self._index, self._state
         index.connection.execute("PRAGMA cache_spill = OFF")  # Workers are reading the file.
-        tasks = list(list_presence_tasks(self._update, index))
+        tasks = [
+            task._replace(may_be_merged=may_be_merged)
+            for task in list_presence_tasks(self._update, index)
+        ]
         # A small restore has one task of each kind, and must not start processes for them.
         pool = self._pool if len(tasks) > 2 else WorkerPool(1)
         for count, (task, links) in enumerate(pool.run_tasks(find_absent_links, tasks), 1):

@@ -4,6 +4,7 @@ The walk is depth first and proceeds in rounds. The files of one round are writt
 is listed, so the first file does not wait for the others.
 """
 
+import functools
 import itertools
 import os
 import posixpath
@@ -22,6 +23,7 @@ from fidsync.recovery.destination.index import (
     DestinationIndex,
     DestinationState,
     Listing,
+    Origin,
     Problem,
     ProblemKind,
 )
@@ -40,6 +42,7 @@ from fidsync.recovery.points.point import (
 )
 from fidsync.recovery.points.rules import PathRules
 from fidsync.recovery.points.tree import Link, get_directory_fids
+from fidsync.recovery.search.includes import find_searched_directories
 from fidsync.recovery.workers import WorkerPool
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.query.damage import find_damaged_inodes
@@ -74,6 +77,15 @@ class Selection(NamedTuple):
         return self._replace(root=root, paths=tuple(p for p in self.paths if is_within(p, root)))
 
 
+class EarlierStages(NamedTuple):
+    """What the completed stages of `restore --first` have written."""
+
+    skipped_links: list[Link]  # Their subtrees.
+    directory_fids: BitMap64  # The ancestors of those.
+    linked_fids: BitMap64  # The files that have more names.
+    entry_count: int = 0
+
+
 def is_within(path: bytes, directory: bytes) -> bool:
     return (path + b"/").startswith(directory.rstrip(b"/") + b"/")
 
@@ -92,8 +104,10 @@ def get_root_fid(root: Entry) -> int:
     return root.fid if is_directory else SYNTHETIC_ROOT_FID
 
 
-def create_listing(root_fid: int) -> Listing:
-    return Listing([], FIRST_ROUND_ROW_COUNT, existing_fids=BitMap64([root_fid]))
+def create_listing(root_fid: int, *, is_remote: bool = False) -> Listing:
+    """From a remote repository, a small round takes as long as a large one's listing."""
+    row_limit = _MAX_ROUND_ROW_COUNT if is_remote else FIRST_ROUND_ROW_COUNT
+    return Listing([], row_limit, existing_fids=BitMap64([root_fid]))
 
 
 class CopyPlanner:
@@ -110,6 +124,7 @@ class CopyPlanner:
         selection: Selection,
         existing: Directories | None = None,
         staging_names: Sequence[bytes] = (),
+        earlier_stages: EarlierStages | None = None,
     ) -> None:
         assert state.listing
         self._index = index
@@ -125,10 +140,20 @@ class CopyPlanner:
         }
         self._existing = existing
         self._staging_names = staging_names
+        self._earlier_stages = earlier_stages
+        if earlier_stages:
+            self._listing.existing_fids |= earlier_stages.directory_fids
         self._batched_files: list[pl.DataFrame] = []
         self._root = tree.resolve_path(selection.root)
         self._visited_fids = index.select_fids("SELECT fid FROM pending WHERE is_directory")
         self._visited_fids.add(self._root.fid)
+
+    @functools.cached_property
+    def _searched_fids(self) -> BitMap64 | None:
+        root_path, paths, patterns, is_recursive = self._selection
+        if not is_recursive:
+            return None
+        return find_searched_directories(self._tree.view, paths or [root_path], patterns)
 
     def plan_roots(self) -> None:
         root, (root_path, paths, _, is_recursive) = self._root, self._selection
@@ -256,10 +281,15 @@ class CopyPlanner:
     def _add_rows(self, rows: pl.DataFrame, ancestor_fids: BitMap64) -> BitMap64:
         """Add the selected `rows`. Return the directories that can have selected entries."""
         self._listing.optional_fids |= ancestor_fids
+        if self._earlier_stages and (links := self._earlier_stages.skipped_links):
+            skipped = pl.DataFrame(links, rows.select(Link._fields).schema, orient="row")
+            rows = rows.join(skipped, Link._fields, "anti", maintain_order="left")
         if self._rules:
             is_matched = self._rules.match_entries(rows)
             self._remove_matched_patterns(rows.filter(is_matched))
             unmatched_fids = get_directory_fids(rows.filter(~is_matched))
+            if unmatched_fids and self._searched_fids is not None:
+                unmatched_fids &= self._searched_fids | ancestor_fids
             matchers = self._rules.find_matchers(unmatched_fids)
             searched_fids = BitMap64(fid for fid in unmatched_fids if matchers[fid].may_match)
             self._listing.optional_fids |= searched_fids
@@ -294,10 +324,21 @@ class CopyPlanner:
         """A file needs a row only if several tasks concern it, or if the report names it."""
         point = self._tree.point
         reported_fids = to_bitmap(rows["fid"]) & (point.open_fids | point.excluded_fids)
+        reported_fids |= to_bitmap(rows["fid"]) & point.unflushed_fids
         is_simple = (pl.col("link_count") == 1) & (pl.col("size") <= TASK_BYTES)
         is_batched = IS_AVAILABLE & ~_IS_DIRECTORY & is_simple & ~is_in_bitmap(reported_fids)
         self._batched_files.append(rows.filter(is_batched).select(*ENTRY_SCHEMA, "size"))
-        add_entries(self._index, rows.remove(is_batched))
+        add_entries(self._index, other_rows := rows.remove(is_batched))
+        if self._earlier_stages:
+            fids = to_bitmap(other_rows["fid"]) & self._earlier_stages.linked_fids
+            statement = (
+                f"UPDATE pending SET origin = {Origin.EARLIER_STAGE}, size = 0 WHERE fid = ?"
+            )
+            self._index.connection.executemany(statement, zip(fids))
+        self._state.listed_entry_count += rows.height
+        # A float cannot overflow with the sizes of sparse files.
+        byte_count = rows.filter(IS_AVAILABLE & ~_IS_DIRECTORY)["size"].cast(pl.Float64).sum()
+        self._state.listed_bytes += float(byte_count)
 
     def _remove_unused_directories(self) -> None:
         incomplete = self._index.list_problems(ProblemKind.INCOMPLETE)

@@ -5,8 +5,10 @@ signature, so any other entry is compared with the backup.
 """
 
 import errno
+import math
 import os
 import stat
+from collections.abc import Iterable
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -31,7 +33,7 @@ from fidsync.recovery.points.handle import (
     open_cached_repository,
     open_cached_view,
 )
-from fidsync.recovery.points.reader import read_extents
+from fidsync.recovery.points.reader import Extent, read_extents
 from fidsync.recovery.points.tree import Inode, Link, iterate_inodes
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.recovery.workers import WorkerPool
@@ -39,6 +41,7 @@ from fidsync.repository.format.tables import BLOCK_BYTES, CHUNKS
 from fidsync.repository.repository import Repository
 
 _DIRECTORIES_PER_TASK = 200
+_TIME_GRANULARITIES_NS = 1, 100, 10**3, 10**6, 10**9  # The destination rounds down to one of these.
 
 
 class Differences(msgspec.Struct):
@@ -49,13 +52,14 @@ class Differences(msgspec.Struct):
     unexpected_files: list[bytes] = []
 
 
-class _Task(NamedTuple):
+class ComparisonTask(NamedTuple):
     view: ViewHandle
     destination_path: Path
     index_path: Path
     root_fid: int
     directory_fids: BitMap64
     compares_owners: bool  # Only root can restore them.
+    max_compared_bytes: float = math.inf  # The data of a larger file is not read.
 
 
 def compare_mirror(
@@ -84,7 +88,7 @@ def compare_mirror(
         paths = destination_path, index_path.absolute()
         compares_owners = index_path.stat().st_uid == 0
         tasks = (
-            _Task(
+            ComparisonTask(
                 view,
                 *paths,
                 state.base.root_fid,
@@ -93,7 +97,7 @@ def compare_mirror(
             )
             for i in range(0, len(fids), _DIRECTORIES_PER_TASK)
         )
-        for task, part in pool.run_tasks(_compare_directories, tasks):
+        for task, part in pool.run_tasks(compare_directories, tasks):
             result.modified_files += part.modified_files
             result.missing_files += part.missing_files
             result.unexpected_files += part.unexpected_files
@@ -103,7 +107,7 @@ def compare_mirror(
     return Differences(*map(sorted, msgspec.structs.astuple(result)))
 
 
-def _compare_directories(task: _Task) -> Differences:
+def compare_directories(task: ComparisonTask) -> Differences:
     result, suspects = Differences(), list[tuple[int, Link]]()
     with (
         open_index(task.index_path) as index,
@@ -149,11 +153,24 @@ def _compare_listing(
     return suspects
 
 
-def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
+def _is_equal(task: ComparisonTask, path: bytes, inode: Inode) -> bool:
+    if not has_equal_status(path, inode, task.compares_owners):
+        return False
+    if not stat.S_ISREG(inode.mode) or inode.is_excluded or inode.size > task.max_compared_bytes:
+        return True
+    store = open_cached_repository(task.view.url).store
+    pages = open_cached_view(task.view).scan_table(CHUNKS, (inode.fid, 0), (inode.fid, inode.size))
+    return has_equal_data(
+        path, inode, (item for rows in pages for item in read_extents(store, rows))
+    )
+
+
+def has_equal_status(path: bytes, inode: Inode, compares_owners: bool) -> bool:
+    """Compare all but the data of a regular file."""
     status = os.lstat(path)
     mode = stat.S_IFMT(inode.mode) if inode.is_excluded else inode.mode
     xattrs = {name: value for name, value in inode.decode_xattrs().items() if _is_compared(name)}
-    if not task.compares_owners:  # Expect what `AttributeWriter` sets without root.
+    if not compares_owners:  # Expect what `AttributeWriter` sets without root.
         if stat.S_ISDIR(mode):
             mode |= stat.S_IRUSR | stat.S_IXUSR
         elif (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
@@ -163,9 +180,10 @@ def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
             xattrs = {name: xattrs[name] for name in xattrs.keys() - ACL_NAMES}
     if stat.S_ISLNK(mode):
         mode = stat.S_IFLNK | stat.S_IMODE(status.st_mode)  # Linux cannot set it.
-    if (status.st_mode, status.st_mtime_ns) != (mode, inode.mtime_ns):
+    times = (inode.mtime_ns // unit * unit for unit in _TIME_GRANULARITIES_NS)
+    if status.st_mode != mode or status.st_mtime_ns not in times:
         return False
-    if task.compares_owners and (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
+    if compares_owners and (status.st_uid, status.st_gid) != (inode.uid, inode.gid):
         return False
     if _read_xattrs(path) != xattrs:
         return False
@@ -173,9 +191,7 @@ def _is_equal(task: _Task, path: bytes, inode: Inode) -> bool:
         return os.readlink(path) == inode.symlink_target
     if not stat.S_ISREG(mode):
         return True
-    if inode.is_excluded:
-        return status.st_size == 0
-    return status.st_size == inode.size and _has_equal_data(task.view, path, inode)
+    return status.st_size == (0 if inode.is_excluded else inode.size)
 
 
 def _is_compared(xattr_name: bytes) -> bool:
@@ -194,11 +210,10 @@ def _read_xattrs(path: bytes) -> dict[bytes, bytes]:
     return {name: os.getxattr(path, name, follow_symlinks=False) for name in names}
 
 
-def _has_equal_data(view: ViewHandle, path: bytes, inode: Inode) -> bool:
-    store, position = open_cached_repository(view.url).store, 0
-    pages = open_cached_view(view).scan_table(CHUNKS, (inode.fid, 0), (inode.fid, inode.size))
+def has_equal_data(path: bytes, inode: Inode, extents: Iterable[Extent]) -> bool:
+    position = 0
     with closing_descriptor(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)) as file:
-        for extent in (extent for rows in pages for extent in read_extents(store, rows)):
+        for extent in extents:
             data = extent.get_intact_data()[: inode.size - extent.offset]
             if not _is_zero(file, position, extent.offset):
                 return False

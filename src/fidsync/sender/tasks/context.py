@@ -42,7 +42,7 @@ _MAX_PIPELINED_TASK_BYTES = 48 << 20
 # Before its deadline, a bulk pack must have time to wait for admission and to be stored.
 _MIN_BULK_SECONDS = 10.0
 # So many lookups in one range justify loading it on any receiver. Its owner would be a hot spot.
-_MIN_UNOWNED_FID_COUNT = 256
+_MIN_UNOWNED_FID_COUNT = 2048
 
 
 class NotAdmittedError(FidsyncError):

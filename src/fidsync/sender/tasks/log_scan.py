@@ -1,11 +1,19 @@
 """The tasks that produce entry weights: from log records, and from directory listings."""
 
+from collections.abc import Iterable, Iterator
+
 import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import ENTRY_SCHEMA, is_in_bitmap, to_bitmap
-from fidsync.changelog.dirty import DirtySet, compute_dirty_set, list_record_fids, union_dirty_sets
+from fidsync.changelog.dirty import (
+    DirtySet,
+    compute_dirty_set,
+    list_record_fids,
+    list_written_fids,
+    union_dirty_sets,
+)
 from fidsync.changelog.indexes import IndexRange
 from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.control.flags import SummaryStore, find_covered_end
@@ -16,6 +24,7 @@ from fidsync.protocol.tasks import ListResult, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.position import MAX_DANGLING_ENTRY_COUNT, Entry
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
+from fidsync.sender.tasks.links import select_suspects
 from fidsync.source.interface import Shard
 from fidsync.source_errors import SnapshotMissingError, UnknownServerError, UnreadableFileError
 
@@ -25,25 +34,25 @@ _MAX_BUFFERED_ROWS = 500_000
 
 
 def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
-    shard = _find_shard(context, task)
-    records, purged_index = read_segment(shard, context.consumer, task.segment)
+    records, flags = read_log(context, task)
     context.counters["record_count"] += task.segment.end - task.segment.start
     dirty_sets = [compute_dirty_set(records)]
     recheck_fids = list_record_fids(records.filter(pl.col("index") > task.recheck_index))
-    flagged_directories = BitMap64()
-    for flag_range, flagged in _read_flags(context, task, purged_index).items():
+    recently_written_fids = list_written_fids(records, task.write_back_index)
+    flagged_directories, straddled_fids = BitMap64(), BitMap64()
+    for flag_range, flagged in flags.items():
         # A flag does not say which of its records lie inside the window.
         if flag_range.start < task.window_range.start:
+            straddled_fids |= flagged.created
             flagged = replace(flagged, created=BitMap64())
         if flag_range.end > task.window_range.end:
             flagged = replace(flagged, removed=BitMap64())
         if flag_range.end > task.recheck_index:
             recheck_fids |= flagged.fids
+        if task.write_back_index is not None and flag_range.end > task.write_back_index:
+            recently_written_fids |= flagged.written
         flagged_directories |= flagged.directories
         dirty_sets.append(flagged)
-    # No snapshot covers the log, and a shard that restarts from a copy reuses the indexes.
-    if task.boot_id and shard.get_log_state(context.consumer).boot_id != task.boot_id:
-        raise SnapshotMissingError(f"{shard.name} has restarted since the cut")
     dirty = union_dirty_sets(dirty_sets)
     weights, frames = compute_weights(records), []
     # Only stored objects pass the admission queue, which enforces the limit.
@@ -59,7 +68,22 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
         dirty_sets=[dirty],
         flagged_directories=flagged_directories,
         recheck_fids=recheck_fids,
+        straddled_fids=straddled_fids,
+        recently_written_fids=recently_written_fids,
     )
+
+
+def read_log(
+    context: TaskContext, task: ScanTask
+) -> tuple[pl.DataFrame, dict[IndexRange, DirtySet]]:
+    """Return the remaining records of the task's segment, and the flags of the cleared ones."""
+    shard = _find_shard(context, task)
+    records, purged_index = read_segment(shard, context.consumer, task.segment)
+    flags = _read_flags(context, task, purged_index)
+    # No snapshot covers the log, and a shard that restarts from a copy reuses the indexes.
+    if task.boot_id and shard.get_log_state(context.consumer).boot_id != task.boot_id:
+        raise SnapshotMissingError(f"{shard.name} has restarted since the cut")
+    return records, flags
 
 
 def list_directories(context: TaskContext, task: ListTask) -> ListResult:
@@ -76,22 +100,23 @@ def list_directories(context: TaskContext, task: ListTask) -> ListResult:
 
 def _write_entries(context: TaskContext, task: ListTask) -> ListResult:
     sample_keys = []
-    child_fids, dangling_parent_fids = BitMap64(), BitMap64()
+    child_fids, suspect_fids, dangling_parent_fids = BitMap64(), BitMap64(), BitMap64()
     dangling_entries: list[Entry] = []
-    pages = []
-    for page in context.snapshot.list_directories(task.directories):
+    for entries in _combine_pages(context.snapshot.list_directories(task.directories)):
         if task.dangling_fids:
-            is_dangling = is_in_bitmap(task.dangling_fids)
+            dangling = entries.filter(is_dangling := is_in_bitmap(task.dangling_fids))
             free_count = MAX_DANGLING_ENTRY_COUNT - len(dangling_entries)
-            dangling_entries += page.filter(is_dangling)[:free_count, ENTRY_SCHEMA.names()].rows()
-            dangling_parent_fids |= to_bitmap(page.filter(is_dangling)["parent_fid"])
-            page = page.remove(is_dangling)
-        child_fids |= to_bitmap(page["fid"])
-        pages.append(page.with_columns(weight=pl.lit(1, pl.Int32)))
-        if sum(map(len, pages)) >= _MAX_BUFFERED_ROWS:
-            sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
-            pages.clear()
-    sample_keys += _write_weights(context, WEIGHTS.concat_rows(pages))
+            dangling_entries += dangling[:free_count, ENTRY_SCHEMA.names()].rows()
+            dangling_parent_fids |= to_bitmap(dangling["parent_fid"])
+            entries = entries.remove(is_dangling)
+        fids = to_bitmap(entries["fid"])
+        child_fids |= fids
+        weights = entries.with_columns(weight=pl.lit(1, pl.Int32))
+        storage = context.start_call(context.write_rows, WEIGHTS, weights)
+        if task.checks_links:
+            suspect_fids |= select_suspects(context.snapshot, entries, fids)
+        sample_keys += _sample_keys(weights)
+        storage.result()
     return ListResult(
         runs=context.runs,
         stats=context.stats,
@@ -99,7 +124,19 @@ def _write_entries(context: TaskContext, task: ListTask) -> ListResult:
         child_fids=child_fids,
         dangling_entries=dangling_entries,
         dangling_parent_fids=dangling_parent_fids,
+        suspect_fids=suspect_fids,
     )
+
+
+def _combine_pages(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
+    batch = []
+    for page in pages:
+        batch.append(page)
+        if sum(map(len, batch)) >= _MAX_BUFFERED_ROWS:
+            yield pl.concat(batch)
+            batch = []
+    if batch:
+        yield pl.concat(batch)
 
 
 def _find_shard(context: TaskContext, task: ScanTask) -> Shard:
@@ -129,11 +166,6 @@ def _read_flags(
             "but is neither published nor covered by a resync flag"
         )
     return flags
-
-
-def _write_weights(context: TaskContext, weights: pl.DataFrame) -> list[EntryKey]:
-    context.write_rows(WEIGHTS, weights)
-    return _sample_keys(weights)
 
 
 def _sample_keys(weights: pl.DataFrame) -> list[EntryKey]:

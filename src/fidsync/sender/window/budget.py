@@ -2,9 +2,12 @@
 
 import dataclasses
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 from fidsync.config import ReplicationConfig
+
+MAX_PENDING_FILE_COUNT = 2_000_000  # A walk or a search pauses there.
 
 # While it sends, a window has as many tasks as the backfill job. Each of the two therefore gets
 # at least a quarter of the link.
@@ -31,6 +34,7 @@ class Budget(NamedTuple):
     max_span_bytes: float = math.inf  # Beside a job, outside the priority paths.
     elapsed_seconds: float = 0.0  # Between the previous cut and this one.
     data_rate: DataRate | None = None
+    has_path_request: Callable[[], bool] = lambda: False  # Whether a `sync --path` is waiting.
 
     @property
     def small_file_seconds(self) -> float:
@@ -61,7 +65,7 @@ class Budget(NamedTuple):
 
     def get_inode_limit(self, pending_file_count: int) -> int:
         """A scan that ran far ahead of the link would only make the pending sets grow."""
-        max_count = self.settings.walk_inodes_per_window
+        max_count = min(self.settings.walk_inodes_per_window, MAX_PENDING_FILE_COUNT)
         return 0 if self.has_job and pending_file_count >= max_count else max_count
 
     def get_walk_seconds(self, is_background: bool) -> float:

@@ -35,6 +35,7 @@ class Changes(NamedTuple):
     audit: FidPage
     hints: InodeHints
     listed_directories: BitMap64  # Compared by listing. It can include other inodes.
+    resolvable_directories: BitMap64  # The subset for which a comparison of links can do instead.
     outage: Outage
     recheck_fids: BitMap64  # For the next window,
     uncleared_fids: BitMap64  # as are these.
@@ -55,7 +56,11 @@ def find_changes(
     unseen_fids |= plan.unwritten_open_fids  # An eviction logs no CLOSE.
     if plan.starts_full_walk or plan.lists_changed_inodes:
         # The weights of an entry have a valid sum only over all records of the window.
-        scan = ScanResult(stats=scan.stats, dirty_sets=[union_dirty_sets([])])
+        scan = ScanResult(
+            stats=scan.stats,
+            dirty_sets=[union_dirty_sets([])],
+            recently_written_fids=scan.recently_written_fids,
+        )
     if plan.lists_changed_inodes and base:
         omitted_shards = plan.rollback.metadata_servers if plan.rollback else []
         changed_fids = snapshot.list_changed_inodes(base.cut.unlogged_cursor, *omitted_shards)
@@ -124,6 +129,9 @@ def find_changes(
         max_data_seconds=budget.small_file_seconds,
     )
     miscounted_fids = base.miscounted_fids | base.relinked_fids if base else BitMap64()
+    flagged_directories = migration.add_striped_directories(scan.flagged_directories)
+    unrecorded_directories = migration.add_striped_directories(unrecorded_fids)
+    unrecorded_directories |= rebuild.directories
     return Changes(
         scan=scan,
         dirty=dirty,
@@ -133,10 +141,8 @@ def find_changes(
         included=included,
         audit=audit,
         hints=InodeHints(template, rebuild.has_lost_inodes, snapshot.split_by_server),
-        listed_directories=migration.add_striped_directories(
-            scan.flagged_directories | unrecorded_fids
-        )
-        | rebuild.directories,
+        listed_directories=flagged_directories | unrecorded_directories,
+        resolvable_directories=flagged_directories - unrecorded_directories,
         outage=outage,
         recheck_fids=recheck_fids - dirty.removed,
         uncleared_fids=uncleared_fids - dirty.removed,

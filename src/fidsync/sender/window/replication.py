@@ -42,11 +42,13 @@ from fidsync.sender.tasks.context import read_trusted_links
 from fidsync.sender.window.budget import Budget
 from fidsync.sender.window.changes import Changes, find_changes
 from fidsync.sender.window.data import copy_data
+from fidsync.sender.window.listing import compare_changed_directories
 from fidsync.sender.window.moves import find_excluded_pending, find_moved_subtrees
 from fidsync.sender.window.outages import Outage, assess_outage
 from fidsync.sender.window.pending import create_inode_rows
 from fidsync.sender.window.steps import Metadata, WindowSteps
 from fidsync.sender.window.stream import SpanStream
+from fidsync.sender.window.write_back import list_recent_writes
 from fidsync.source.interface import Snapshot, Source
 
 
@@ -74,7 +76,7 @@ def replicate_window(
         page = steps.lookup(ListWindowRanges(metadata.inodes.pending_fids))
         if plan.exclude_patterns:  # A rename may have excluded files that have no entry yet.
             metadata = steps.compare_inodes(changes.hints, metadata, page.fids)
-    data = copy_data(steps, stream, metadata, budget, page)
+    data = copy_data(steps, stream, snapshot, metadata, budget, page)
 
     inodes = metadata.inodes
     rollback = advance_comparison(rollback, changes, walk, inodes)
@@ -82,11 +84,14 @@ def replicate_window(
         walk = replace(walk, start_point_id=None)
     if not walk.pending_fids and walk.pending_directories <= metadata.unlistable_fids:
         walk = replace(walk, is_requested=False)  # `sync --path` must not wait for their repair.
-    suspect_fids = _select_link_suspects(plan, changes, metadata)
     old_mislinked_fids = base.mislinked_fids if base else BitMap64()
-    mislinked_fids = _find_mislinked(steps, snapshot, base, changes, metadata, walk, suspect_fids)
+    links = steps.check_links(
+        _select_link_suspects(steps, changes, metadata, old_mislinked_fids),
+        [*inodes.runs, *metadata.entries.runs],
+        walk.pending_directories & walk.missing_fids,
+    )
     has_patterns = plan.exclude_patterns or changes.included.point_patterns
-    needs_audit = has_patterns and mislinked_fids - old_mislinked_fids
+    needs_audit = has_patterns and links.mislinked_fids - old_mislinked_fids
     next_audited_fid = 0 if needs_audit else changes.audit.next_fid
     # The audit starts after a full walk, whose pending directories keep points partial until then.
     is_auditing = next_audited_fid is not None and not walk.start_point_id
@@ -142,15 +147,16 @@ def replicate_window(
         resync_request_ids=plan.resync_request_ids,
         rebuild_cursors=changes.rebuild.cursors,
         rollback=rollback,
-        miscounted_fids=steps.select_miscounted(suspect_fids, total.runs),
+        miscounted_fids=links.miscounted_fids,
         dangling_entries=_list_dangling_entries(base, metadata),
         dangling_fids=dangling_fids | metadata.dangling_fids,
         dangling_parent_fids=parent_fids | metadata.dangling_parent_fids,
         skipped_file_counts=dict(+skipped_counts),
         orphan_base_point_id=changes.rebuild.orphan_base_point_id,
         next_audited_fid=next_audited_fid,
-        mislinked_fids=mislinked_fids,
+        mislinked_fids=links.mislinked_fids,
         unseen_writes=changes.unseen_writes,
+        recent_writes=list_recent_writes(plan, base, changes, inodes),
         unread_start_indexes=unread_start_indexes if keeps_records else None,
     )
     reads = BaseReads(steps.base_clock_ns, steps.read_runs)
@@ -197,11 +203,12 @@ def _copy_metadata(
         hints, hints.template.fids, early_tasks, run_tasks if may_stream else None
     )
     metadata = Metadata(inodes, ReduceResult(stats=changes.scan.stats), BitMap64(), BitMap64())
-    metadata = _compare_changed_directories(steps, state.position, changes, metadata)
+    metadata = compare_changed_directories(steps, state, changes, metadata)
 
     walk, metadata = _follow_moved_directories(steps, state, snapshot, changes, metadata)
     if budget.get_inode_limit(state.pending_file_count):
         walk, metadata = advance_walk(steps, hints, walk, metadata, budget)
+    walk, metadata = _omit_dangling_names(steps, changes, walk, metadata)
 
     ignored_directories = changes.listed_directories | metadata.listed_directories
     ignored_directories |= walk.pending_directories & walk.missing_fids
@@ -254,83 +261,42 @@ def _follow_moved_directories(
     return walk, metadata
 
 
-def _compare_changed_directories(
-    steps: WindowSteps, base: ResumePosition | None, changes: Changes, metadata: Metadata
-) -> Metadata:
-    """List the directories whose records are summarized, missing or not sufficient."""
-    inodes, walk = metadata.inodes, changes.walk
-    directories = changes.listed_directories - (
-        inodes.fids - inodes.directories - inodes.absent_fids - inodes.unread_fids
-    )
-    # A restarted shard can have lost the removal of a name, whose inode another has deleted.
-    deleted_fids = inodes.absent_fids - inodes.unknown_fids
-    if not (steps.plan.lists_changed_inodes or is_comparing_shard(changes)):
-        deleted_fids &= changes.miscounted_fids
-    if deleted_fids:
-        links = steps.lookup_ancestors(deleted_fids).filter(is_in_bitmap(deleted_fids))
-        directories |= to_bitmap(links["parent_fid"])
-    # A client can rename the name of a lost inode before the comparison has omitted that name.
-    moved_fids = changes.dirty.renamed - changes.dirty.removed
-    if is_comparing_shard(changes) and moved_fids.intersect(inodes.absent_fids):
+def _omit_dangling_names(
+    steps: WindowSteps, changes: Changes, walk: Walk, metadata: Metadata
+) -> tuple[Walk, Metadata]:
+    """An earlier window has stored the names of pending FIDs, whose inodes it did not read."""
+    fids = (changes.walk.pending_fids & metadata.inodes.unknown_fids) - changes.dirty.removed
+    if not fids:
+        return walk, metadata
+    directories = to_bitmap(steps.lookup_ancestors(fids).filter(is_in_bitmap(fids))["parent_fid"])
+    if fids.intersect(changes.dirty.renamed):
         directories |= changes.dirty.directories
-    # Such a name can also be renamed in the window that removes the last counted one.
-    if changes.dirty.renamed.intersect(deleted_fids & changes.miscounted_fids):
-        directories |= changes.dirty.directories
-    # A rolled-back shard allocates its FIDs again, which gives an omitted name an inode.
-    if base and (
-        fids := (base.dangling_fids & inodes.fids) - inodes.absent_fids - inodes.unread_fids
-    ):
-        directories |= base.dangling_parent_fids
-        metadata = metadata._replace(reused_fids=fids)
-    while True:
-        inodes = metadata.inodes
-        # The entries of a directory that was deleted without records are still in the base.
-        unrecorded_fids = (
-            metadata.entries.unlinked_fids - changes.dirty.fids
-        ) | changes.rebuild.fids
-        directories |= inodes.directories & inodes.absent_fids & unrecorded_fids
-        # A deleted directory can have entries without a row, if that was lost or never read.
-        if changes.rebuild.has_lost_inodes:
-            directories |= inodes.unknown_fids
-        elif base:
-            directories |= inodes.unknown_fids & base.unreadable_fids
-        directories -= metadata.listed_directories | inodes.found_directories
-        directories -= (walk.pending_directories & walk.missing_fids) | metadata.unlistable_fids
-        if not directories:
-            return metadata
-        metadata, _ = steps.compare_directories(changes.hints, metadata, directories)
+    directories -= metadata.listed_directories | metadata.unlistable_fids
+    directories -= walk.pending_directories & walk.missing_fids
+    if not directories:
+        return walk, metadata
+    metadata, _ = steps.compare_directories(changes.hints, metadata, directories)
+    walk = defer_directories(visit_inodes(walk, metadata), directories & metadata.unlistable_fids)
+    return walk, metadata
 
 
-def _select_link_suspects(plan: Plan, changes: Changes, metadata: Metadata) -> BitMap64:
-    """A shard that has lost transactions can disagree with the others about an inode's names."""
-    fids = changes.miscounted_fids | (metadata.entries.linked_fids - changes.dirty.fids)
-    fids |= metadata.reused_fids
-    if plan.lists_changed_inodes or is_comparing_shard(changes):
-        fids |= metadata.inodes.fids
-    return fids - metadata.inodes.absent_fids
-
-
-def _find_mislinked(
-    steps: WindowSteps,
-    snapshot: Snapshot,
-    base: ResumePosition | None,
-    changes: Changes,
-    metadata: Metadata,
-    walk: Walk,
-    suspect_fids: BitMap64,
+def _select_link_suspects(
+    steps: WindowSteps, changes: Changes, metadata: Metadata, old_mislinked_fids: BitMap64
 ) -> BitMap64:
-    """Windows match `paths.exclude` against an inode's links, but a restore against its entries."""
-    fids = base.mislinked_fids if base else BitMap64()
-    fids = fids | suspect_fids  # Also without patterns, because the first may be added later.
+    """A shard that has lost transactions can disagree with the others about an inode's names.
+
+    Windows match `paths.exclude` against an inode's links, but a restore against its entries.
+    The links are checked without patterns too, because the first may be added later.
+    """
+    # The pipeline of an initial sync checks only new names, so no other may enter unchecked.
+    recorded_fids = BitMap64() if changes.walk.is_initial else changes.dirty.fids
+    fids = metadata.entries.linked_fids - recorded_fids
+    fids |= changes.miscounted_fids | old_mislinked_fids | metadata.reused_fids
+    if steps.plan.lists_changed_inodes or is_comparing_shard(changes):
+        fids |= metadata.inodes.fids
     if steps.plan.exclude_patterns:
         fids |= to_bitmap(steps.lookup_ancestors(changes.audit.fids)["fid"])
-    read_links = functools.partial(read_trusted_links, snapshot, BitMap64())
-    return steps.select_mislinked(
-        fids - metadata.inodes.absent_fids,
-        metadata.entries.runs,
-        read_links,
-        walk.pending_directories & walk.missing_fids,
-    )
+    return fids - metadata.inodes.absent_fids
 
 
 def _list_dangling_entries(base: ResumePosition | None, metadata: Metadata) -> list[Entry]:

@@ -12,6 +12,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.columns import (
     ENTRY_SCHEMA,
     INODE_SCHEMA,
+    LINK_COUNT_SCHEMA,
     OPTIONAL_INODE_SCHEMA,
     RANGE_SCHEMA,
     to_bitmap,
@@ -71,6 +72,12 @@ class LustreSnapshot:
         rows = list(chain.from_iterable(self._read_batches(messages.ListLinks, fids)))
         return pl.DataFrame(rows, ENTRY_SCHEMA, orient="row")
 
+    def count_links(self, fids: BitMap64) -> pl.DataFrame:
+        rows = [
+            row for reply in self._read_batches(messages.CountLinks, fids) for row in reply.items()
+        ]
+        return pl.DataFrame(rows, LINK_COUNT_SCHEMA, orient="row")
+
     def select_unavailable(self, fids: BitMap64) -> BitMap64:
         # If a target stops later, reads raise `SnapshotMissingError`.
         if not self._omitted_targets:
@@ -112,6 +119,9 @@ class LustreSnapshot:
 
     def list_changed_inodes(self, cursor: bytes, *omitted_shards: str) -> BitMap64 | None:
         return self._changes.list_metadata_changes(cursor, self._name, *omitted_shards)
+
+    def list_past_changes(self, cursor: bytes) -> BitMap64 | None:
+        return None  # The bookmarks of a released cursor are destroyed.
 
     def list_extents(self, fids: BitMap64) -> pl.DataFrame:
         rows = list(chain.from_iterable(self._read_batches(messages.ListExtents, fids)))
