@@ -13,7 +13,4 @@ def retain_freed_buffers() -> None:
     set_option = ctypes.CDLL(None).mallopt
     set_option(_M_ARENA_MAX, 1)
     set_option(_M_MMAP_THRESHOLD, 32 << 20)
-    # The message of a bulk pack needs up to 1.5 times its size. Older versions of glibc refuse
-    # more than 32 MiB, and keep the previous value.
-    set_option(_M_MMAP_THRESHOLD, 80 << 20)
     set_option(_M_TRIM_THRESHOLD, 256 << 20)

@@ -7,7 +7,7 @@ import pytest
 
 from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.tables import BLOCK_BYTES
-from fidsync.sender.admission import MAX_BULK_PACK_BYTES, MAX_PACK_BYTES, AdmissionQueue
+from fidsync.sender.admission import MAX_PACK_BYTES, AdmissionQueue
 
 TICK_SECONDS = 0.01
 WINDOW_TASKS = [UploadClass.WINDOW] * 6
@@ -19,7 +19,7 @@ class Link:
     def __init__(self, seed, bytes_per_second, latency_seconds=0.02):
         self.bytes_per_second, self.latency_seconds = bytes_per_second, latency_seconds
         self.queue, self.now = AdmissionQueue(), 0.0
-        self.remaining_bytes, self.bulk_class, self.max_metadata_bytes = {}, None, 5000
+        self.remaining_bytes = {}
         self._random, self._end_times, self._uploads = random.Random(seed), {}, {}
 
     def run_tasks(self, upload_classes, seconds):
@@ -30,11 +30,9 @@ class Link:
             for index, upload_class in enumerate(upload_classes):
                 if index not in self._uploads.values():
                     byte_count = self.queue.get_pack_bytes(self.now)
-                    if upload_class == self.bulk_class:
-                        byte_count = self.queue.get_bulk_pack_bytes(self.now)
                     self._uploads[self.queue.add_upload(upload_class, byte_count)] = index
             if self._random.random() < TICK_SECONDS / 0.3:
-                byte_count = self._random.randint(100, self.max_metadata_bytes)
+                byte_count = self._random.randint(100, 5000)
                 self._uploads[self.queue.add_upload(UploadClass.METADATA, byte_count)] = None
             for upload in self.queue.admit_uploads(self.now):
                 self.remaining_bytes[upload] = upload.byte_count
@@ -81,27 +79,6 @@ def test_throughput_returns_after_a_slowdown(seed, name, value):
     link.run_tasks(WINDOW_TASKS, 7)
     assert link.queue.get_pack_bytes(link.now) == MAX_PACK_BYTES
     assert link.run_tasks(WINDOW_TASKS, 10).total() > 90e6
-
-
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(
-    ("upload_class", "min_share"), [(UploadClass.WINDOW, 0.4), (UploadClass.PRIORITY, 0.55)]
-)
-def test_bulk_packs_leave_other_classes_their_share(seed, upload_class, min_share):
-    link, job_tasks = Link(seed, 52e6, latency_seconds=0.15), [UploadClass.BACKFILL] * 9
-    link.bulk_class, link.max_metadata_bytes = UploadClass.BACKFILL, 60_000
-    link.run_tasks(job_tasks, 20)
-    assert link.run_tasks(job_tasks, 30).total() > 0.9 * link.bytes_per_second
-    assert link.queue.get_bulk_pack_bytes(link.now) > 0.75 * MAX_BULK_PACK_BYTES
-    assert sum(link.remaining_bytes.values()) < 3 * link.bytes_per_second
-    rates = link.run_tasks(job_tasks + [upload_class] * 9, 60)
-    assert rates[upload_class] > min_share * link.bytes_per_second
-
-
-def test_slow_link_gets_no_bulk_packs():
-    link = Link(0, 6e6)
-    link.run_tasks(WINDOW_TASKS, 20)
-    assert link.queue.get_bulk_pack_bytes(link.now) == link.queue.get_pack_bytes(link.now)
 
 
 def test_latency_is_not_taken_for_bandwidth():

@@ -11,13 +11,10 @@ import math
 from fidsync.protocol.tasks import UploadClass
 from fidsync.repository.format.tables import BLOCK_BYTES
 
-MAX_PACK_BYTES = 12 << 20
-MAX_BULK_PACK_BYTES = 48 << 20  # See journal/decisions/pack-sizes.md.
+MAX_PACK_BYTES = 12 << 20  # malloc maps larger buffers afresh, which costs a fifth of the rate.
 
 _TARGET_UPLOAD_SECONDS = 1.0  # Beyond the latency.
 _PACKS_IN_FLIGHT = 3  # A class with one more then has a quarter of the link.
-_BULK_RESERVE_BYTES = 8 << 20  # Of the limit, so that a second pack overlaps the store's latency.
-_MIN_BULK_PACK_BYTES = MAX_PACK_BYTES + 2 * BLOCK_BYTES  # A batch can exceed its size by a block.
 _HISTORY_SECONDS = 10.0
 _MAX_LATENCY_SAMPLE_BYTES = 16 << 10
 _LATENCY_SAMPLE_COUNT = 8
@@ -39,10 +36,6 @@ class Upload:
     preceding_bytes: int = 0  # The queue's `stored_bytes` at `start_time`.
 
     @property
-    def is_bulk_pack(self) -> bool:
-        return self.byte_count >= _MIN_BULK_PACK_BYTES and self.upload_class != UploadClass.METADATA
-
-    @property
     def max_overrun_seconds(self) -> float:
         is_small = self.byte_count <= _MAX_SMALL_PACK_BYTES
         return _SMALL_PACK_OVERRUN_SECONDS if is_small else _LARGE_PACK_OVERRUN_SECONDS
@@ -56,7 +49,6 @@ class AdmissionQueue:
         self.stored_bytes = 0
         self._waiting: list[Upload] = []
         self._bytes_in_flight = collections.Counter[UploadClass]()
-        self._bulk_packs_in_flight, self._bulk_end_time = 0, -math.inf
         self._history = collections.deque[tuple[float, Upload]]()  # With the end times.
         self._recent_bytes = collections.Counter[UploadClass]()  # The sums of `_history`.
         self._latencies = collections.deque[float](maxlen=_LATENCY_SAMPLE_COUNT)
@@ -69,11 +61,6 @@ class AdmissionQueue:
 
     def get_pack_bytes(self, now: float) -> int:
         return int(min(max(self._get_limit(now) / _PACKS_IN_FLIGHT, BLOCK_BYTES), MAX_PACK_BYTES))
-
-    def get_bulk_pack_bytes(self, now: float) -> int:
-        """Return the size of a pack whose task has no deadline, or a distant one."""
-        byte_count = min(self._get_limit(now) - _BULK_RESERVE_BYTES, MAX_BULK_PACK_BYTES)
-        return max(int(byte_count), self.get_pack_bytes(now))
 
     def add_upload(self, upload_class: UploadClass, byte_count: int) -> Upload:
         is_urgent = byte_count <= _MAX_URGENT_PACK_BYTES and upload_class != UploadClass.BACKFILL
@@ -100,7 +87,6 @@ class AdmissionQueue:
                 break
             self._waiting.remove(upload)
             self._bytes_in_flight[upload.upload_class] += upload.byte_count
-            self._bulk_packs_in_flight += upload.is_bulk_pack
             upload.start_time, upload.preceding_bytes = now, self.stored_bytes
             admitted.append(upload)
         return admitted
@@ -110,7 +96,6 @@ class AdmissionQueue:
             self._waiting.remove(upload)
             return
         self._bytes_in_flight[upload.upload_class] -= upload.byte_count
-        self._bulk_packs_in_flight -= upload.is_bulk_pack
         if not is_stored:
             return
         self.stored_bytes += upload.byte_count
@@ -120,10 +105,6 @@ class AdmissionQueue:
         if upload.byte_count <= _MAX_LATENCY_SAMPLE_BYTES:
             self._latencies.append(seconds)
             return
-        if upload.is_bulk_pack:
-            self._bulk_end_time = now
-        elif self._bulk_packs_in_flight or self._bulk_end_time > upload.start_time:
-            return  # Its rate would count all or none of a pack that takes several times longer.
         # Latency must raise the limit, or a slow store would look like a slow link.
         target_seconds = _TARGET_UPLOAD_SECONDS + 2 * min(self._latencies, default=0)
         limit = (self.stored_bytes - upload.preceding_bytes) / seconds * target_seconds

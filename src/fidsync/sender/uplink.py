@@ -56,11 +56,6 @@ class Uplink:
             return self.queue.get_pack_bytes(time.monotonic())
 
     @property
-    def bulk_pack_bytes(self) -> int:
-        with self._queue_changed:
-            return self.queue.get_bulk_pack_bytes(time.monotonic())
-
-    @property
     def has_bandwidth_limit(self) -> bool:
         return bool(self.queue.max_bytes_per_second)
 

@@ -173,10 +173,6 @@ class LocalExecutor:
         self._source, self._repository = source, repository
         self._clock, self._random = clock, generator
 
-    @property
-    def bulk_pack_bytes(self):
-        return self.pack_bytes
-
     def call(self, request):
         self.last_request = request
         yield_control()

@@ -39,8 +39,6 @@ _MIN_PIPELINED_BATCH_BYTES = 4 << 20
 # Beside a larger task, or one of a backfill job, all slots are busy. More threads would then only
 # contend for the GIL.
 _MAX_PIPELINED_TASK_BYTES = 48 << 20
-# Before its deadline, a bulk pack must have time to wait for admission and to be stored.
-_MIN_BULK_SECONDS = 10.0
 # So many lookups in one range justify loading it on any receiver. Its owner would be a hot spot.
 _MIN_UNOWNED_FID_COUNT = 2048
 
@@ -66,9 +64,6 @@ class Backup(Protocol):
 
 
 class DataBackup(Backup, Protocol):
-    @property
-    def bulk_pack_bytes(self) -> int: ...
-
     @property
     def has_bandwidth_limit(self) -> bool: ...
 
@@ -179,9 +174,7 @@ class TaskContext(TaskOutput):
             min_bytes = min_pack_count * (self.backup.pack_bytes - BLOCK_BYTES)
             if index and starts[index] >= min_bytes and self.backup.read_clock() >= deadline:
                 return
-            is_bulk = deadline - self.backup.read_clock() >= _MIN_BULK_SECONDS
-            pack_bytes = self.backup.bulk_pack_bytes if is_bulk else self.backup.pack_bytes
-            batch_bytes = min(pack_bytes, max_bytes)
+            batch_bytes = min(self.backup.pack_bytes, max_bytes)
             end_index = int(starts.searchsorted(starts[index] + batch_bytes))
             yield chunks[index:end_index]
             index = end_index

@@ -1,30 +1,13 @@
-"""The sizes of packs, and of the tasks of a backfill job."""
+"""The size of the tasks of a backfill job, which bounds that of its packs."""
 
-import math
 from types import SimpleNamespace
-
-import polars as pl
-import pytest
 
 from fidsync.changelog.ranges import split_ranges
 from fidsync.repository.format.tables import BLOCK_BYTES
 from fidsync.sender.backfill import job as backfill
-from fidsync.sender.tasks.context import TaskContext
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, write_blocks
 from tests.faults.wrapping import patch_function
-
-
-@pytest.mark.parametrize(
-    ("deadline", "expected_counts"), [(3, [2] * 8), (11, [8, 8]), (math.inf, [8, 8])]
-)
-def test_only_a_distant_deadline_permits_bulk_packs(deadline, expected_counts):
-    backup = SimpleNamespace(
-        pack_bytes=2 * BLOCK_BYTES, bulk_pack_bytes=8 * BLOCK_BYTES, read_clock=lambda: 0
-    )
-    chunks = pl.DataFrame({"fid": range(16), "offset": 0, "length": BLOCK_BYTES})
-    batches = TaskContext.split_batches(SimpleNamespace(backup=backup), chunks, deadline)
-    assert list(map(len, batches)) == expected_counts
 
 
 def test_tasks_of_a_job_follow_the_pack_size_of_the_workers():
