@@ -43,7 +43,11 @@ def measure_steady_state(proxy, benchmark, total_bytes):
     """Omit the start, in which the packs grow, and the end, in which the tasks shrink."""
 
     def wait_for_share(share):
-        wait_until(lambda: benchmark.count_sent_bytes() >= share * total_bytes, TIMEOUT_SECONDS)
+        def is_reached():  # The sizes are random, so a few files can have much less in total.
+            is_sent = benchmark.count_sent_bytes() >= share * total_bytes
+            return is_sent or benchmark.testbed.read_newest_point()
+
+        wait_until(is_reached, TIMEOUT_SECONDS)
         return time.time(), benchmark.count_sent_bytes()
 
     start_time, start_bytes = wait_for_share(0.3)

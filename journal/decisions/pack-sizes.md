@@ -30,7 +30,7 @@ The probable cause: a process then has only two packs in flight, so the link idl
 **E** is `experiments/joined_packs.patch`, on top of C.
 
 **F** doubles `limit` in the comparison for `is_full` while a large pack is in flight. Its one run matched B with packs three times as large, so it is the design to continue with.
-It lacks repeated runs, and those of `benchmarks.isolation` at this rate.
+It lacks repeated runs, and those of `benchmarks.isolation` at this rate. On the simulated link, it has 3 s in flight, and a priority path gets 86%.
 
 With one worker and no limit by the link (`--link-factor 10 --workers 1 --gigabytes 3`, one run each), B, C and E reached 134, 147 and 94 MB/s. The largest process had 885 MiB.
 
