@@ -77,4 +77,7 @@ The gain of link tasks alone, and that of the pipeline alone, were not separated
 ## Limits
 
 - Only the initial sync avoids lookups. A later full comparison uses the pipeline, but looks up every inode. Its rate was not measured.
-- A child that the share leaves in the queue is read in a later window. If its inode is absent, its name stays, as it did with rounds.
+- A child that the share leaves in the queue is read in a later window. If its inode is absent, that window lists its directory again.
+  The name stays only if that window has already listed the directory, cannot list it, or if the base has a row of the inode.
+- A change waits for the end of its window. During an initial sync on 3 shared cores, `sync --path` for a priority path took 85 s: two windows of
+  30 s, and their queued inodes. A waiting request now ends the share after one budget, and it took 26 s. Each is one run.
