@@ -223,7 +223,7 @@ class Restore:
             is_root_exposed=self.is_root_exposed,
         )
         existing.sync_writes()
-        _remove_entries(destination)
+        remove_entries(destination)
         return written
 
     def _is_access_accepted(self, relative_path: bytes, actual: Permissions) -> bool:
@@ -349,7 +349,7 @@ class Restore:
             point_id = self._check_resumption(state, remedy)
             tree = self.open_tree(PointSelector(point_id, allows_pending=True))
         elif existing:
-            _remove_entries(destination)  # Left by an interrupted merge.
+            remove_entries(destination)  # Left by an interrupted merge.
         else:
             destination.check_empty(NOT_EMPTY_REMEDY)
         tree = tree or self.open_tree(self.selector)
@@ -360,7 +360,8 @@ class Restore:
             report = _recreate_report(marker, tree, root)
         else:
             with open_index(index_path) as index:
-                # An interrupted merge can have moved staged entries. Its second pass checks.
+                # An interrupted merge can have moved staged entries. Its second pass checks,
+                # but a stage has none.
                 may_be_merged = bool(state and existing and not restarts)
                 if (
                     not state
@@ -371,8 +372,8 @@ class Restore:
                 # Only now can another host find the label.
                 hold_point(self.repository, self.manifest, label, tree.point.point_id, self.warn)
                 runner = self._run_update(destination, existing, index, state, tree)
-                if not may_be_merged:
-                    runner.check_presence()
+                if not may_be_merged or self.earlier_stages:
+                    runner.check_presence(may_be_merged=may_be_merged)
                 report = self._create_report(index, state, tree)
                 if existing:
                     save_deferred_flags(index, destination.descriptor, destination.path.parent)
@@ -564,7 +565,7 @@ def _discard_state(destination: Destination) -> None:
     destination.remove_staging()
 
 
-def _remove_entries(destination: Destination) -> None:
+def remove_entries(destination: Destination) -> None:
     for name in set(os.listdir(destination.descriptor)) - {destination.staging_path.name}:
         remove_tree(destination.descriptor, os.fsencode(name))
 

@@ -15,7 +15,7 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.errors import CorruptDataError, FidsyncError
-from fidsync.repository.format.catalog import Catalog, set_last_point
+from fidsync.repository.format.catalog import Catalog, require_patches_feature, set_last_point
 from fidsync.repository.format.manifest import Manifest, Point, WindowStats, get_plan_prefix
 from fidsync.repository.format.pending import PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
@@ -99,7 +99,7 @@ def open_plan(manifest: Manifest, plan: Plan, reserved_id: int | None = None) ->
         )
     is_reserved = reserved_id and not manifest.plan and manifest.plan_id == reserved_id
     return replace(
-        manifest,
+        require_patches_feature(manifest),
         source_identity=plan.source_identity,
         consumer=plan.consumer,
         plan=plan,
