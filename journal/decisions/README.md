@@ -35,6 +35,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Range owners](range-owners.md)
 - [Barriers and tasks on 400 storage servers](storage-fan-out.md)
 - [Neighbors, MDT streams and call limits on Lustre](lustre-costs.md)
+- [The size of packs for bulk data](pack-sizes.md)
 
 ## Repository
 
