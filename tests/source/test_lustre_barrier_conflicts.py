@@ -27,7 +27,7 @@ def test_second_barrier_can_be_repeated_and_leaves_the_first_intact(monkeypatch)
     router.list_targets.return_value = ["OST0000"]
     monkeypatch.setattr(management, "run_tool", run_tool)
     monkeypatch.setattr(management, "start_restarting_thread", mock.Mock())
-    scope = barriers._Scope(["OST0000"], [], [], "")
+    scope = barriers._Scope(["OST0000"], [], [], "", {})
     monkeypatch.setattr(barriers.BarrierController, "_prepare_targets", lambda _: scope)
     service = management.ManagementService(mock.Mock())
     first, second = (barriers.BarrierController(router, mock.Mock(), list, 0) for _ in range(2))

@@ -87,7 +87,7 @@ class SimulatorSource:
         self._metadata_servers = self._servers.metadata_servers
         self._storage_names = frozenset(self._servers.storage_names.values())
         self._snapshot_barriers: dict[str, Barrier] = {}
-        self._storage_thread = ThreadPoolExecutor(1)
+        self._storage_thread = ThreadPoolExecutor(1)  # It ends when this object is collected.
         self.shards: list[Shard] = [
             SimulatorShard(key, self._servers.clients[key]) for key in self._servers.shard_indexes
         ]
@@ -279,5 +279,4 @@ class SimulatorSource:
                 return None
 
     def close(self) -> None:
-        self._storage_thread.shutdown(wait=False)
         self._servers.close()
