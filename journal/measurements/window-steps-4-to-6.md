@@ -114,6 +114,15 @@ The last 10 minutes. Times are seconds from the start of a window, as medians.
 
 The last step made one machine slower: the inode tasks' wait for the source fell from 52% to 9% of their time, and that for lookups rose from 14% to 81%. Combined lookups came after it.
 
+With all of them (ac50ae2), `benchmarks.rehearsal --files 300000 --duration 40` has 100 ms per request. Three runs alternated with cd18392, and all were verified.
+
+| Version | Age: median | p99 | Maximum | Store requests/s | `verify` (s) |
+|---|---|---|---|---|---|
+| cd18392; other tenants slowed its first run | 5.13, 3.95, 3.69 | 7.49, 5.75, 5.44 | 7.73, 5.85, 5.64 | 138, 176, 178 | 61, 50, 52 |
+| ac50ae2 | 3.29, 3.28, 3.27 | 4.67, 4.69, 4.80 | 4.87, 4.85, 5.06 | 188, 180, 191 | 29, 29, 33 |
+
+The chunk phase ends after 1.7 s, half of it in uploads, and the publication takes 0.5 s.
+
 `benchmarks.idle_calls` with 4, 16 and 64 nodes: 261, 367 and 1,122 calls/s, and 53, 36 and 41 store requests/s.
 
 ### What became worse
