@@ -281,16 +281,26 @@ class ListLinks(CrossSiteRequest[EntryPage]):
 # Requests to a storage server. A range is a FID, an offset and a length.
 
 
+BarrierStep = Freeze | CreateSnapshot | Thaw  # Of a metadata server.
+
+
 class RelayReply(msgspec.Struct):
     replies: list[Any]
     failures: dict[int, str]  # The error message for the ID of each unreachable server.
 
 
 class RelayRequest(Request[RelayReply]):
-    """Sends `request` to other storage servers."""
+    """Sends `request` to other servers of the same role."""
 
     server_ids: list[int]
-    request: FreezeAndSnapshot | Thaw | CheckGeneration | ListSnapshots | DestroySnapshot | GetStats
+    request: (
+        BarrierStep
+        | FreezeAndSnapshot
+        | CheckGeneration
+        | ListSnapshots
+        | DestroySnapshot
+        | GetStats
+    )
 
 
 class EvictClient(Request[None]):

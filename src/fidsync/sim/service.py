@@ -10,6 +10,7 @@ from typing import Any
 
 from fidsync.config import SimulatorConfig
 from fidsync.errors import FidsyncError, UnreachableError
+from fidsync.rpc.protocol import Request
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages
 from fidsync.sim.barrier import ServerBarrier
@@ -59,6 +60,7 @@ class Service(abc.ABC):
         return {
             ExecuteBatch: self._execute_batch,
             messages.Thaw: self._thaw,
+            messages.RelayRequest: self._relay_request,
             messages.ListSnapshots: lambda _: list(self.database.snapshots),
             messages.DestroySnapshot: lambda request: self.database.destroy_snapshot(request.name),
             messages.CheckGeneration: lambda request: self.has_generation(request.generation),
@@ -145,6 +147,19 @@ class Service(abc.ABC):
                 await self.execute_modifications(batch, outcomes)
         results = iter(await self.execute_queries(queries) if queries else [])
         return [next(results) if outcome is None else outcome for outcome in outcomes]
+
+    async def _relay_request(self, relayed: messages.RelayRequest) -> messages.RelayReply:
+        request: Request[Any] = relayed.request
+        deadline_seconds = messages.CUT_DEADLINE_SECONDS + self.barrier_seconds
+        server_ids = relayed.server_ids
+        calls = (self.peers.try_call(key, request, deadline_seconds) for key in server_ids)
+        reply = messages.RelayReply([], {})
+        for server_id, outcome in zip(server_ids, await asyncio.gather(*calls), strict=True):
+            if isinstance(outcome, UnreachableError):
+                reply.failures[server_id] = str(outcome)
+            else:
+                reply.replies.append(outcome)
+        return reply
 
     async def _probe_disk(self) -> None:
         self.database.increment_counter("probe_count")  # An empty commit does not use the disk.

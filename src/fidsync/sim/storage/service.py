@@ -5,13 +5,11 @@ increase on all servers alike, so one number, the maximum over a file's servers,
 changes before a snapshot from those after it.
 """
 
-import asyncio
 import errno
 import functools
 import struct
 from array import array
 from collections.abc import AsyncIterator, Iterable, Sequence
-from typing import Any
 
 from msgspec.structs import replace
 
@@ -19,8 +17,6 @@ from fidsync.changelog.fid import format_fid
 from fidsync.changelog.tails import TAIL_COLUMNS, hash_tail
 from fidsync.config import SimulatorConfig
 from fidsync.encoding import Buffer
-from fidsync.errors import UnreachableError
-from fidsync.rpc.protocol import Request
 from fidsync.rpc.router import Handlers
 from fidsync.sim import messages, operations
 from fidsync.sim.database import Database
@@ -77,7 +73,6 @@ class StorageService(Service):
         handlers: Handlers = {
             **super().get_handlers(),
             messages.FreezeAndSnapshot: self._freeze_and_snapshot,
-            messages.RelayRequest: self._relay_request,
             messages.EvictClient: lambda request: self.evict_client(request.client_id),
             messages.DestroyObjects: self._destroy_objects,
             messages.ReadObjects: self._read_objects,
@@ -137,19 +132,6 @@ class StorageService(Service):
 
     def _open_snapshot(self, name: str) -> Rows[int, StoredObject]:
         return self._create_view(self._objects.snapshots[name])
-
-    async def _relay_request(self, relayed: messages.RelayRequest) -> messages.RelayReply:
-        request: Request[Any] = relayed.request
-        deadline_seconds = messages.CUT_DEADLINE_SECONDS + self.barrier_seconds
-        server_ids = relayed.server_ids
-        calls = (self.peers.try_call(key, request, deadline_seconds) for key in server_ids)
-        reply = messages.RelayReply([], {})
-        for server_id, outcome in zip(server_ids, await asyncio.gather(*calls), strict=True):
-            if isinstance(outcome, UnreachableError):
-                reply.failures[server_id] = str(outcome)
-            else:
-                reply.replies.append(outcome)
-        return reply
 
     def _execute_query(self, objects: dict[int, StoredObject], query: Query) -> object:
         match query:

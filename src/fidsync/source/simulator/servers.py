@@ -1,6 +1,7 @@
 """Calls to the servers of a simulated file system, some of whose storage servers may be down."""
 
 import functools
+import itertools
 import math
 import threading
 import time
@@ -19,6 +20,7 @@ from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
 from fidsync.sim import messages
 from fidsync.sim.connections import Connections, get_simulator_config, require_replies, try_calls
 from fidsync.sim.membership import ROOT_SERVER_ID, Membership, is_storage, map_server_ids
+from fidsync.sim.messages import Thaw
 from fidsync.source.simulator.cursor import Cursor, decode_cursor
 from fidsync.source_errors import UnknownServerError
 
@@ -28,7 +30,7 @@ RESTART_TIMEOUT_SECONDS = 3.0
 _CACHED_SNAPSHOT_COUNT = 8
 _PROBE_INTERVAL_SECONDS = 0.1  # Of each thread.
 _MAX_PROBE_THREAD_COUNT = 8
-_MAX_DIRECT_STORAGE_SERVERS = 8
+_MAX_DIRECT_SERVER_COUNT = 8  # Of one role.
 # After a failure a server is called directly, because only its relay may be cut off from it.
 _DIRECT_CALL_SECONDS = 600.0
 
@@ -41,8 +43,10 @@ class Servers(Connections):
         source = get_simulator_config(config)
         self._deadline_seconds = messages.CUT_DEADLINE_SECONDS + source.barrier_seconds
         self.names = {key: node.name for key, node in map_server_ids(source).items()}
-        self._storage_ids = {client: key for key, client in self.clients.items() if is_storage(key)}
-        self.storage_names = {client: self.names[key] for client, key in self._storage_ids.items()}
+        self._server_ids = {client: key for key, client in self.clients.items()}
+        self.storage_names = {
+            client: self.names[key] for key, client in self.clients.items() if is_storage(key)
+        }
         self.read_snapshot_membership = functools.lru_cache(_CACHED_SNAPSHOT_COUNT)(
             self._read_membership
         )
@@ -129,14 +133,16 @@ class Servers(Connections):
     ) -> dict[Client, ReplyT]:
         """Execute steps of a cut. A server that misses their deadline counts as down.
 
-        Many storage servers with the same request are reached through relays, so that the duration
-        of a barrier grows with the square root of their number.
+        Many servers with the same request are reached through relays, so that the duration of a
+        barrier grows with the square root of their number. Replies keep the order of `requests`.
         """
         start_time = time.monotonic()
-        direct_servers, groups = self._plan_relays(requests)
+        groups = self._plan_relays(requests)
+        relayed_servers = set(itertools.chain.from_iterable(groups))
+        direct_servers = [server for server in requests if server not in relayed_servers]
         calls: list[tuple[Client, Request[Any]]] = [(key, requests[key]) for key in direct_servers]
         for group in groups:
-            server_ids = [self._storage_ids[server] for server in group]
+            server_ids = [self._server_ids[server] for server in group]
             request = cast(Any, requests[group[0]])
             calls.append((group[0], messages.RelayRequest(server_ids, request)))
         # A relay needs the extra time to report which server missed the deadline.
@@ -149,16 +155,21 @@ class Servers(Connections):
                 unreached_servers += group[1:] if isinstance(outcome, UnreachableError) else ()
             elif outcome.failures:
                 for server_id, message in outcome.failures.items():
-                    self._mark_down(self.clients[server_id], start_time)
+                    self._record_failure(self.clients[server_id], start_time)
                     results[self.clients[server_id]] = UnreachableError(message)
             else:
                 reply_type = get_reply_type(requests[group[0]].__class__)
                 replies = (msgspec.convert(reply, reply_type) for reply in outcome.replies)
                 results.update(zip(group, replies, strict=True))
         # Otherwise each further call would find only one dead server of a group, its next relay.
-        probe = messages.ProbeDisk()
-        self._try_calls([(server, probe) for server in unreached_servers], self._deadline_seconds)
-        return dict(zip(results, require_replies(results.values()), strict=True))
+        # A thaw serves as the probe, because clients must not wait for the barrier's timeout.
+        probes: list[tuple[Client, Request[Any]]] = [
+            (server, thaw if isinstance(thaw := requests[server], Thaw) else messages.ProbeDisk())
+            for server in unreached_servers
+        ]
+        self._try_calls(probes, self._deadline_seconds)
+        replies_by_server = dict(zip(results, require_replies(results.values()), strict=True))
+        return {server: replies_by_server[server] for server in requests}
 
     def list_changed_fids(
         self, snapshot_name: str, generations: dict[Client, int]
@@ -184,25 +195,28 @@ class Servers(Connections):
     def _read_membership(self, snapshot_name: str | None) -> Membership:
         return self.clients[ROOT_SERVER_ID].call(messages.GetMembership(snapshot_name))
 
-    def _plan_relays(
-        self, requests: Mapping[Client, object]
-    ) -> tuple[list[Client], list[list[Client]]]:
-        """Return the servers to call directly, and groups whose first member is their relay."""
-        if len(self.storage_names) <= _MAX_DIRECT_STORAGE_SERVERS:
-            return list(requests), []
-        direct_servers: list[Client] = []
-        relayed_servers: list[Client] = []
+    def _plan_relays(self, requests: Mapping[Client, object]) -> list[list[Client]]:
+        """Return groups of servers with the same request. The first of each is their relay."""
+        roles = [self.storage_servers]
+        if isinstance(requests.get(self.metadata_servers[0]), messages.BarrierStep):
+            roles.insert(0, self.metadata_servers)
         cutoff_time = time.monotonic() - _DIRECT_CALL_SECONDS
-        common_request = next(reversed(list(requests.values())), None)
-        for server, request in requests.items():
-            has_failed = self._failure_times.get(server, -math.inf) > cutoff_time
-            is_relayed = server in self.storage_names and request == common_request
-            (relayed_servers if is_relayed and not has_failed else direct_servers).append(server)
-        # Servers that share a host then share a relay, and no host has many relays.
-        relayed_servers.sort(key=lambda server: server.address)
-        size = math.isqrt(len(self.storage_names))
-        starts = range(0, len(relayed_servers), size)
-        return direct_servers, [relayed_servers[start : start + size] for start in starts]
+        groups = []
+        for role_servers in roles:
+            servers = [server for server in role_servers if server in requests]
+            if not servers or len(role_servers) <= _MAX_DIRECT_SERVER_COUNT:
+                continue
+            servers = [
+                server
+                for server in servers
+                if requests[server] == requests[servers[-1]]
+                and self._failure_times.get(server, -math.inf) <= cutoff_time
+            ]
+            # Servers that share a host then share a relay, and no host has many relays.
+            servers.sort(key=lambda server: server.address)
+            size = math.isqrt(len(role_servers))
+            groups += [servers[start : start + size] for start in range(0, len(servers), size)]
+        return groups
 
     def _try_calls(
         self, calls: list[tuple[Client, Request[ReplyT]]], deadline_seconds: float | None = None
@@ -210,13 +224,15 @@ class Servers(Connections):
         start_time = time.monotonic()
         outcomes = try_calls(calls, deadline_seconds)
         for (server, _), outcome in zip(calls, outcomes, strict=True):
-            if isinstance(outcome, UnreachableError) and server in self.storage_names:
-                self._mark_down(server, start_time)
+            if isinstance(outcome, UnreachableError):
+                self._record_failure(server, start_time)
         return outcomes
 
-    def _mark_down(self, server: Client, failure_time: float) -> None:
+    def _record_failure(self, server: Client, failure_time: float) -> None:
         with self._condition:
-            if server not in self._down_servers:
+            if server not in self.storage_names:  # No cut can omit a metadata server.
+                self._failure_times[server] = failure_time
+            elif server not in self._down_servers:
                 self._down_servers.add(server)
                 self._failure_times[server] = failure_time
                 self._probe_queue.append(server)
