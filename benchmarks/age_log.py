@@ -1,9 +1,10 @@
-"""Records a deployment's point ages and logs as JSON lines, and summarizes any part of them."""
+"""Records a deployment's point ages, logs and runs as JSON lines, and summarizes any interval."""
 
 import contextlib
 import json
 import math
 import time
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -15,10 +16,12 @@ from benchmarks.testbed import (
 )
 from fidsync.control.segments import SEGMENT_RECORD_COUNT
 from fidsync.errors import FidsyncError
+from fidsync.repository.maintenance.levels import FIRST_SORTED_LEVEL
 from fidsync.source.factory import open_source
 from tests.support.waiting import wait_until
 
 LOG_SAMPLE_INTERVAL_SECONDS = 0.5
+RUN_SAMPLE_INTERVAL_SECONDS = 5
 
 
 @contextlib.contextmanager
@@ -67,10 +70,23 @@ def record_samples(deployment, path):
             log_to_cap_ratio=max(log.current_index - log.consumer.position for log in logs) / cap,
         )
 
+    @record_errors()
+    def sample_runs():
+        repository, row_counts = deployment.repository, defaultdict(Counter)
+        runs = repository.catalog.list_runs(repository.read_manifest())
+        for run in runs:
+            row_counts[run.table][run.level] += run.row_count
+        write_sample(
+            row_counts=row_counts,
+            level_0_runs=sum(not run.level for run in runs),
+            unsorted_rows=sum(run.row_count for run in runs if run.level < FIRST_SORTED_LEVEL),
+        )
+
     with (
         path.open("ab", buffering=0) as file,
         call_periodically(read_point, SAMPLE_INTERVAL_SECONDS),
         call_periodically(sample_logs, LOG_SAMPLE_INTERVAL_SECONDS),
+        call_periodically(sample_runs, RUN_SAMPLE_INTERVAL_SECONDS),
         call_periodically(sample_age, SAMPLE_INTERVAL_SECONDS),
     ):
         yield
@@ -84,9 +100,9 @@ def read_samples(path, start_time=0, end_time=math.inf, time_key="time"):
 def summarize_samples(path, start_time, end_time):
     """`first_point_s` is the time from `start_time` to a complete point that was cut after it."""
     samples = read_samples(path, start_time, end_time)
-    points, logs, errors, violations = (
+    points, logs, runs, errors, violations = (
         [sample for sample in samples if key in sample]
-        for key in ("cut_time", "record_count", "error", "violation")
+        for key in ("cut_time", "record_count", "row_counts", "error", "violation")
     )
     assert not violations, violations[:3]
     assert len(points) >= 10, f"{path} has {len(points)} ages from {start_time} to {end_time}"
@@ -109,4 +125,8 @@ def summarize_samples(path, start_time, end_time):
         summary["records_per_s"] = round(record_count / seconds)
         for key in ("backlog_records", "log_to_cap_ratio"):
             summary[f"max_{key}"] = max(log[key] for log in logs)
+    if runs:  # They keep rising if compaction falls behind.
+        parts = np.array_split(runs, min(len(runs), 10))
+        for key in ("level_0_runs", "unsorted_rows"):
+            summary[f"max_{key}_per_part"] = [max(each[key] for each in part) for part in parts]
     return summary
