@@ -4,6 +4,7 @@ import collections
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import union_bitmaps
@@ -78,3 +79,10 @@ def test_inode_tasks_together_call_each_storage_server_about_once(file_system):
     with count_requests(file_system.source) as counts:
         assert sum(len(snapshot.read_inodes(part)) for part in parts) == len(fids)
     assert counts[messages.ReadObjects] < SERVER_COUNT + len(parts)
+
+
+def test_host_with_only_the_backup_key_counts_the_bytes_of_many_servers(file_system):
+    file_system.client.write_file("/file", b"data")
+    config = replace(file_system.config, primary_tls=file_system.config.backup_tls)
+    with contextlib.closing(open_source(config)) as source:
+        assert source.count_bytes() == 4

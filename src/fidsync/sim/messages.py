@@ -281,9 +281,6 @@ class ListLinks(CrossSiteRequest[EntryPage]):
 # Requests to a storage server. A range is a FID, an offset and a length.
 
 
-BarrierStep = Freeze | CreateSnapshot | Thaw  # Of a metadata server.
-
-
 class RelayReply(msgspec.Struct):
     replies: list[Any]
     failures: dict[int, str]  # The error message for the ID of each unreachable server.
@@ -294,7 +291,9 @@ class RelayRequest(Request[RelayReply]):
 
     server_ids: list[int]
     request: (
-        BarrierStep
+        Freeze
+        | CreateSnapshot
+        | Thaw
         | FreezeAndSnapshot
         | CheckGeneration
         | ListSnapshots

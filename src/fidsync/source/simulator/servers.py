@@ -42,6 +42,8 @@ class Servers(Connections):
         super().__init__(config)
         source = get_simulator_config(config)
         self._deadline_seconds = messages.CUT_DEADLINE_SECONDS + source.barrier_seconds
+        # A relay calls with the primary site's certificate, so it refuses that of the backup site.
+        self._may_use_relays = config.primary_tls != config.backup_tls
         self.names = {key: node.name for key, node in map_server_ids(source).items()}
         self._server_ids = {client: key for key, client in self.clients.items()}
         self.storage_names = {
@@ -197,12 +199,11 @@ class Servers(Connections):
 
     def _plan_relays(self, requests: Mapping[Client, object]) -> list[list[Client]]:
         """Return groups of servers with the same request. The first of each is their relay."""
-        roles = [self.storage_servers]
-        if isinstance(requests.get(self.metadata_servers[0]), messages.BarrierStep):
-            roles.insert(0, self.metadata_servers)
+        if not self._may_use_relays:
+            return []
         cutoff_time = time.monotonic() - _DIRECT_CALL_SECONDS
         groups = []
-        for role_servers in roles:
+        for role_servers in (self.metadata_servers, self.storage_servers):
             servers = [server for server in role_servers if server in requests]
             if not servers or len(role_servers) <= _MAX_DIRECT_SERVER_COUNT:
                 continue
