@@ -116,8 +116,8 @@ def compute_limit(run):
 def format_limit(run):
     barrier_seconds, interval, window_seconds, peak_age = compute_limit(run)
     cycles, ages, capacity = [window.cycle for window in run.windows], run.ages, run.capacity
-    durations = list(map(get_duration, cycles))
-    gaps = [new.start_time - old.start_time for old, new in itertools.pairwise(cycles)]
+    durations = [window.cycle.end_time - window.start_time for window in run.windows]
+    gaps = [new.start_time - old.start_time for old, new in itertools.pairwise(run.windows)]
     rows = [
         ["Age of the newest complete point", *(ages[f"age_{k}_s"] for k in ("p50", "p99", "max"))],
         *(
@@ -151,7 +151,7 @@ def list_phases(run):
         for key, spans in window.phases.items():
             if spans := [(process, span) for process, span in spans if not span.has_failed]:
                 name = key.partition(":")[2].removesuffix("Task").capitalize()
-                phases[name].append((window.cycle.start_time, spans))
+                phases[name].append((window.start_time, spans))
     return sorted(
         phases.items(),
         key=lambda item: median(min(s.start_time for _, s in spans) - t for t, spans in item[1]),

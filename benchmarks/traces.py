@@ -1,6 +1,7 @@
 """Reads the files of `fidsync.tracing`, and attributes the time of their spans and samples."""
 
 import dataclasses
+import itertools
 import lzma
 from collections import Counter, defaultdict
 
@@ -12,6 +13,7 @@ from fidsync.sim import messages as source_messages
 
 COMPUTING, IDLE = "computing", "idle"
 OTHER = "other"  # Work is in progress, but it neither computes nor waits for a request.
+OVERLAPPED_KEYS = ("step:cut", "task:ScanTask")
 
 
 @dataclasses.dataclass(eq=False)
@@ -70,6 +72,12 @@ class Window:
     cycle: tracing.Span
     phases: dict[str, list[tuple[Process, tracing.Span]]]  # Steps and tasks, by the span's key.
 
+    @property
+    def start_time(self):
+        """Its cut can precede its cycle."""
+        cuts = self.phases.get("step:cut", ())
+        return min([self.cycle.start_time, *(span.start_time for _, span in cuts)])
+
 
 def read_process(path):
     data = lzma.decompress(path.read_bytes()) if path.suffix == ".xz" else path.read_bytes()
@@ -113,7 +121,22 @@ def group_windows(processes, start_time, end_time):
         elif window_id is not None and not window and span.end_time <= end_time:
             job_tasks.append((process, span))
     recent_windows = (each for each in windows.values() if each.cycle.start_time >= start_time)
-    return sorted(recent_windows, key=lambda window: window.cycle.start_time), job_tasks
+    recent_windows = sorted(recent_windows, key=lambda window: window.cycle.start_time)
+    for window, successor in itertools.pairwise([*recent_windows, None]):
+        _move_overlapped_spans(window, successor)
+    return recent_windows, job_tasks
+
+
+def _move_overlapped_spans(window, successor):
+    """A cut after the opening of the window's plan is that of `successor`, as is its scan."""
+    openings = (span.start_time for _, span in window.phases.get("step:open", ()))
+    opening_time = min(openings, default=window.cycle.start_time)
+    cuts = [span for _, span in window.phases.get("step:cut", ()) if span.start_time > opening_time]
+    for key in OVERLAPPED_KEYS if cuts else ():
+        spans, window.phases[key] = window.phases[key], []
+        for process, span in spans:
+            if owner := window if span.start_time < cuts[0].start_time else successor:
+                owner.phases[key].append((process, span))
 
 
 def sum_uploaded_bytes(processes, start_time, end_time):

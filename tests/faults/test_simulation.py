@@ -158,11 +158,12 @@ def test_faults_of_the_leader_keep_the_promises(seed):
     assert create_report(events).totals["points checked"] > 5
 
 
-def test_seed_reproduces_the_history():
+@pytest.mark.parametrize(("seed", "needs_job"), [(4, False), (6, True)])
+def test_seed_reproduces_the_history(seed, needs_job):
     histories = []
     for _ in range(2):
         violations, events = run_simulation(
-            6,
+            seed,
             40,
             fault_names=[],
             actions=WORKLOADS[1],
@@ -171,7 +172,7 @@ def test_seed_reproduces_the_history():
             walk_inodes_per_window=1000,
         )
         assert not violations
-        assert create_report(events).totals["points completed by backfill"]
+        assert create_report(events).totals["points completed by backfill"] or not needs_job
         reads = [event for event in events if isinstance(event, history.PointRead)]
         histories.append([(read.point_id, read.is_complete, read.changes) for read in reads])
     assert histories[0] == histories[1]

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync import telemetry
@@ -127,8 +128,14 @@ class SourceController:
 
     @telemetry.measure("step", "cut")
     def take_cut(
-        self, snapshot_name: str, previous: Cut | None, accepts_rollback: bool = False
+        self,
+        snapshot_name: str,
+        previous: Cut | None,
+        accepts_rollback: bool = False,
+        start_scan: Callable[[Cut], None] = lambda _: None,
+        is_previous_published: bool = True,
     ) -> CutResult:
+        """`start_scan` gets the cut after its barrier, without the changes that have no record."""
         self.next_cut_time = 0.0  # A cut that fails before its barrier can be repeated at once.
 
         old_shard_names = previous.shard_names if previous else []
@@ -138,6 +145,10 @@ class SourceController:
         # the last clear, and a write is unlogged always. After the repeated clear, each such
         # file has a record past the carry index or is in the list of open files.
         recheck_marks = self._map_shards(self._set_recheck_mark)
+        boot_ids = [mark.boot_id for mark in recheck_marks]
+        # A rollback would be recorded against `previous`, and be missed if that is never published.
+        if previous and not is_previous_published and boot_ids != previous.boot_ids:
+            raise BarrierError("a metadata server restarted during a window")
         all_open_fids = open_fids = self._source.list_open_files()
 
         time_ns, start_monotonic_ns = time.time_ns(), time.monotonic_ns()
@@ -154,13 +165,28 @@ class SourceController:
                 "end_monotonic_ns": time.monotonic_ns(),
             },
         )
+        # Hide skew between senders, but do not perpetuate the time of a clock that had jumped.
+        if previous and 0 <= previous.time_ns - time_ns < _MAX_CLOCK_SKEW_NS:
+            time_ns = previous.time_ns + 1000
+        cut = Cut(
+            snapshot_name=snapshot_name,
+            time_ns=time_ns,
+            shard_names=self.shard_names,
+            indexes=indexes,
+            recheck_indexes=[mark.recheck_index for mark in recheck_marks],
+            registration_ids=[mark.consumer.registration_id for mark in recheck_marks],
+            boot_ids=boot_ids,
+            open_fids=BitMap64(),
+            unlogged_cursor=b"",
+        )
+        start_scan(cut)
 
         # Without a consumer a shard logs nothing, and its indexes show no gap.
         logs = self._map_shards(lambda _, shard: shard.get_log_state(self._consumer))
         registration_ids = [require_consumer(log, self._consumer).registration_id for log in logs]
-        if [log.boot_id for log in logs] != [mark.boot_id for mark in recheck_marks]:
+        if [log.boot_id for log in logs] != boot_ids:
             raise BarrierError("a metadata server restarted during a cut")
-        if registration_ids != [point.consumer.registration_id for point in recheck_marks]:
+        if registration_ids != cut.registration_ids:
             raise ConsumerMissingError(f"consumer {self._consumer!r} was deregistered during a cut")
         marks = self._map_shards(partial(record_cut, self._consumer, previous, indexes))
         unlogged = self._source.list_unlogged_changes(
@@ -197,18 +223,9 @@ class SourceController:
             open_fids = open_fids & (unlogged_fids | previous.open_fids)
         elif not previous:
             open_fids = BitMap64()
-        # Hide skew between senders, but do not perpetuate the time of a clock that had jumped.
-        if previous and 0 <= previous.time_ns - time_ns < _MAX_CLOCK_SKEW_NS:
-            time_ns = previous.time_ns + 1000
-        cut = Cut(
-            snapshot_name=snapshot_name,
-            time_ns=time_ns,
-            shard_names=self.shard_names,
-            indexes=indexes,
-            recheck_indexes=[point.recheck_index for point in recheck_marks],
-            registration_ids=registration_ids,
+        cut = replace(
+            cut,
             cut_counts=dict(enumerate(mark.cut_count for mark in marks)),
-            boot_ids=[log.boot_id for log in logs],
             unavailable_servers=unavailable_servers,
             accepted_servers=sorted(absent_names.intersection(unavailable_servers)),
             retired_servers=sorted(self._source.list_retired_servers()),

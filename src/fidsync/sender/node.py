@@ -173,7 +173,7 @@ class Sender:
 
     def _coordinate_once(self) -> None:
         coordinator = self._coordinator
-        delay_seconds = coordinator.controller.next_cut_time - time.monotonic()
+        delay_seconds = coordinator.next_cycle_time - time.monotonic()
         is_cut_due = coordinator.sync_requests.wait_for_cut(delay_seconds)
         self._cycle_token = CancellationToken()
         try:

@@ -266,18 +266,18 @@ def reset_partly_overwritten_files():
 
 
 def clear_before_confirmation():
-    def finish_window(original, coordinator, base, published):
+    def finish_window(original, coordinator, base, published, next_cut):
         coordinator._clear_logs(published)
-        return original(coordinator, base, published)
+        return original(coordinator, base, published, next_cut)
 
     return patch_function(cycle.Coordinator, "_finish_window", finish_window)
 
 
 def answer_sync_before_confirmation():
-    def finish_window(original, coordinator, base, published):
+    def finish_window(original, coordinator, base, published, next_cut):
         coordinator._answer_requests(published)
         with mock.patch.object(coordinator.controller, "next_cut_time", 0):
-            return original(coordinator, base, published)
+            return original(coordinator, base, published, next_cut)
 
     return patch_function(cycle.Coordinator, "_finish_window", finish_window)
 

@@ -19,6 +19,7 @@ from collections import Counter
 from unittest import mock
 
 from fidsync.repository.maintenance import repair
+from fidsync.sender.coordinator.cuts import CutTaker
 from fidsync.sender.tasks import chunks
 from fidsync.sender.window.executor import TASKS_PER_SERVER
 from tests.faults import history
@@ -95,6 +96,15 @@ def count_resets(coverage):
     return patch_function(chunks, "select_fids", select_fids)
 
 
+def count_overlaps(coverage):
+    def overlap_publication(original, *arguments):
+        cut = original(*arguments)
+        coverage["cuts beside a publication"] += cut is not None
+        return cut
+
+    return patch_function(CutTaker, "overlap_publication", overlap_publication)
+
+
 def patch_claim_wait(simulation):
     """A repair would otherwise wait in real time for a compaction that is suspended."""
 
@@ -127,6 +137,7 @@ def create_simulation(seed, thresholds=None, simulation_class=Simulation, **opti
             )
         )
         stack.enter_context(count_resets(simulation.coverage))
+        stack.enter_context(count_overlaps(simulation.coverage))
         stack.enter_context(patch_claim_wait(simulation))
         stack.callback(simulation.kill_coroutines)
         yield simulation

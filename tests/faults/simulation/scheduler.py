@@ -139,7 +139,7 @@ class JobExecutor:
 
 
 class CycleExecutor:
-    """Like `executor`, but a plan opens, and a publication is confirmed, beside the next window."""
+    """Like `executor`, but what the coordinator submits is interleaved with its other work."""
 
     def __init__(self, executor, start_coroutine, generator):
         self._executor, self._start_coroutine, self._random = executor, start_coroutine, generator
@@ -154,8 +154,9 @@ class CycleExecutor:
 
     def run_tasks(self, tasks, _metadata_task_count=0):
         for task, result in self._executor.run_tasks(tasks):
-            self._calls = [call for call in self._calls if not call.done()]
-            self._executor.coverage["tasks beside the opening of a plan"] += bool(self._calls)
+            if not any(call.coroutine is threading.current_thread() for call in self._calls):
+                self._calls = [call for call in self._calls if not call.done()]
+                self._executor.coverage["tasks beside the opening of a plan"] += bool(self._calls)
             yield task, result
 
 

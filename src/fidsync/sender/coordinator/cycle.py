@@ -8,9 +8,11 @@ Invariants:
 - The source's record of progress, clears, backfill jobs and `sync` use only confirmed states.
 - A window can start on a reserved plan ID, but is published only if its plan has got that ID, and
   the same base. A lost publication can be replaced by another one with its cut and its ID.
+- A cut beside a publication serves only the window for which that publication reserves an ID.
 """
 
 import contextlib
+import functools
 import logging
 import time
 from collections.abc import Callable
@@ -30,6 +32,7 @@ from fidsync.encoding import encode_msgpack
 from fidsync.errors import CorruptDataError, UnreachableError
 from fidsync.protocol.receiver import GetManifest, LoadBase, OpenPlan, Publish, ReplicationState
 from fidsync.protocol.sender import PausedError
+from fidsync.protocol.tasks import ScanResult
 from fidsync.repository.commits.publication import (
     RESERVATION_SECONDS,
     PromotedError,
@@ -41,6 +44,7 @@ from fidsync.repository.format.position import Plan
 from fidsync.repository.store.base import ObjectMissingError, StoreError, compute_checksum
 from fidsync.rpc.cancellation import CancellationToken, CancelledError, cancellation_scope
 from fidsync.sender.backfill.supervisor import JobSupervisor
+from fidsync.sender.coordinator.cuts import CutTaker, ScannedCut
 from fidsync.sender.coordinator.planning import (
     advance_publication,
     check_repository,
@@ -85,6 +89,8 @@ class _Reservation(NamedTuple):
     state: ReplicationState  # Of the manifest that has published a window and reserved its ID.
     time: float
     is_confirmed: bool
+    plan: Plan  # Of that window.
+    next_cut: ScannedCut | None = None  # Taken beside the publication.
 
 
 class Coordinator:
@@ -123,6 +129,15 @@ class Coordinator:
         self._reservation: _Reservation | None = None
         self._confirmation_seconds = 0.0  # Of the last one.
         self._data_rate = DataRate()
+        self._cuts = CutTaker(
+            self.controller, self.index_history, self.sync_requests, uplink, create_executor
+        )
+
+    @property
+    def next_cycle_time(self) -> float:
+        """On the monotonic clock."""
+        has_cut = self._reservation and self._reservation.next_cut
+        return 0.0 if has_cut else self.controller.next_cut_time
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()
@@ -139,8 +154,8 @@ class Coordinator:
         if is_resumed:  # A job may have committed since the plan was opened.
             base = replace(self._uplink.call(GetManifest(state.plan_id)), plan=state.plan)
         else:
-            base = self._open_plan(state, self._create_plan(state))
-        self._finish_window(base, self._publish_window(base, is_resumed))
+            base = self._open_plan(state, self._create_plan(state, self._cuts.take_cut(state)))
+        self._finish_window(base, *self._publish_window(base, is_resumed))
 
     def discard_reservation(self) -> None:
         """Call if the repository or the source may have changed without this coordinator."""
@@ -219,7 +234,9 @@ class Coordinator:
         """The window's tasks run beside the opening of its plan, and the last confirmation."""
         state, token = reservation.state, CancellationToken()
         self.jobs.supervise_job(state, set())  # No job is open, so the last one's error ends.
-        plan = self._create_plan(state)
+        cut = reservation.next_cut or self._cuts.take_cut(state, reservation.plan)
+        plan = self._create_plan(state, cut)
+        scan = cut.scan if plan.start_indexes == reservation.plan.cut.indexes else None
 
         def open_plan(reserved_id: int | None = state.plan_id) -> ReplicationState:
             try:
@@ -238,6 +255,8 @@ class Coordinator:
             if not reservation.is_confirmed:
                 self._clear_logs(self.record_progress())
                 self._confirmation_seconds = time.monotonic() - start_time
+            if reservation.next_cut:  # The previous window's snapshot was left for now.
+                self.release_snapshots(base)
 
         # A window without records times the loss by the clock of its base, which must be current.
         if plan.walk_reason or plan.lists_changed_inodes or plan.rollback:
@@ -247,18 +266,14 @@ class Coordinator:
         confirmation = self._uplink.submit(confirm_reservation)
         try:
             with cancellation_scope(token):
-                published = self._publish_window(base, False, opening)
+                published = self._publish_window(base, False, opening, confirmation, scan)
         finally:
             confirmation.result()  # An error of the opening is the cause of any other.
-        self._finish_window(base, published)
+        self._finish_window(base, *published)
 
-    def _create_plan(self, state: ReplicationState) -> Plan:
+    def _create_plan(self, state: ReplicationState, cut: ScannedCut) -> Plan:
         self._failure_count = 0
-        snapshot_name = self.controller.generate_snapshot_name()
-        self.sync_requests.assign_cut(snapshot_name)
-        previous_cut = state.position.cut if state.position else None
-        start_time_ns = time.monotonic_ns()
-        result = self.controller.take_cut(snapshot_name, previous_cut, state.accepts_rollback)
+        result, previous_cut = cut.result, state.position.cut if state.position else None
         check_failback_copy(self._source, state.failback_cursor, result.cut)
         plan = create_plan(
             state,
@@ -269,7 +284,7 @@ class Coordinator:
             self._plan_errors.get(previous_cut.snapshot_name if previous_cut else None),
             self._count_processes(),
         )
-        plan = replace(plan, write_back=self.index_history.find_write_back(plan.cut, start_time_ns))
+        plan = replace(plan, write_back=cut.write_back)
         if plan.walk_reason and previous_cut:
             message = "full comparison required" if plan.starts_full_walk else "records were lost"
             logger.warning(message, extra={"reason": plan.walk_reason})
@@ -288,39 +303,46 @@ class Coordinator:
         base: ReplicationState,
         is_resumed: bool,
         opening: Future[ReplicationState] | None = None,
-    ) -> ReplicationState:
+        confirmation: Future[None] | None = None,
+        scan: ScanResult | None = None,
+    ) -> tuple[ReplicationState, ScannedCut | None]:
+        """Also return the next cut, if it was taken meanwhile."""
         assert base.plan is not None and base.plan_id is not None
         plan = base.plan
         try:
             executor = self._create_executor(base.plan_id, is_resumed)
-            steps = WindowSteps(base.plan_id, plan, executor, base.clock_ns)
+            steps = WindowSteps(base.plan_id, plan, executor, base.clock_ns, early_scan=scan)
             budget = self._create_budget(base, plan.cut.time_ns)
             try:
                 request, failed_file_count = replicate_window(steps, base, self._source, budget)
             finally:
                 if opening:  # Without its plan ID, the window's result or error means nothing.
                     opening.result()
-            state = self._commit_window(request)
+            reserves_id = self.controller.cut_interval_seconds < _MAX_RESERVATION_AGE_SECONDS
+            request, next_cut = replace(request, reserves_id=reserves_id), None
+            publication = self._uplink.submit(functools.partial(self._commit_window, request))
+            # A running confirmation could destroy the snapshot of the next cut.
+            if confirmation and confirmation.done():
+                next_cut = self._cuts.overlap_publication(base, request, publication)
+            state = publication.result()
         except Exception as error:
             self._handle_failure(plan, error)
             raise
         self._needs_job = state.pending_file_count > failed_file_count
-        return state
+        is_complete = state.complete_point_id == request.position.point_id
+        tracing.annotate_span(
+            window_id=request.plan_id, sent_bytes=request.stats.sent_bytes, is_complete=is_complete
+        )
+        return state, next_cut
 
     def _commit_window(self, request: Publish) -> ReplicationState:
-        reserves_id = self.controller.cut_interval_seconds < _MAX_RESERVATION_AGE_SECONDS
         position, start_time = request.position, time.monotonic()
         with telemetry.measure("step", "publish"):
-            request = replace(self._bound_request(request), reserves_id=reserves_id)
-            state = self._uplink.call(request)
+            state = self._uplink.call(self._bound_request(request))
         is_large = request.stats.record_count >= _MIN_PRELOADING_RECORD_COUNT
         if is_large and state.plan_id == state.sequence:
             hint = LoadBase(plan_id=state.sequence, base_clock_ns=state.clock_ns)
             self._uplink.broadcast_hint(hint)  # It is the base of the next window.
-        is_complete = state.complete_point_id == position.point_id
-        tracing.annotate_span(
-            window_id=request.plan_id, sent_bytes=request.stats.sent_bytes, is_complete=is_complete
-        )
         self.jobs.count_window_bytes(request.stats.sent_bytes)
         logger.info(
             "window published",
@@ -328,7 +350,7 @@ class Coordinator:
                 "point_id": position.point_id,
                 "snapshot_name": position.cut.snapshot_name,
                 "indexes": position.cut.indexes,
-                "is_recovery_point": is_complete,
+                "is_recovery_point": state.complete_point_id == position.point_id,
                 "pending_file_count": state.pending_file_count + len(position.unread_fids),
                 "publication_seconds": round(time.monotonic() - start_time, 4),
                 **asdict(request.stats),
@@ -346,19 +368,23 @@ class Coordinator:
         if isinstance(error, _PLAN_ERRORS) or self._failure_count >= _MAX_PLAN_FAILURES:
             self._source.destroy_snapshot(plan.cut.snapshot_name)
 
-    def _finish_window(self, base: ReplicationState, published: ReplicationState) -> None:
+    def _finish_window(
+        self, base: ReplicationState, published: ReplicationState, next_cut: ScannedCut | None
+    ) -> None:
         """Confirm the publication now, or beside the next window if that would be delayed."""
         assert base.plan is not None
         plan, start_time = base.plan, time.monotonic()
         is_reserved = published.plan_id == published.sequence and not published.plan
+        would_delay_cut = start_time + self._confirmation_seconds > self.controller.next_cut_time
         if (
             is_reserved
             and is_settled(published, plan)
-            and start_time + self._confirmation_seconds > self.controller.next_cut_time
+            and (next_cut or would_delay_cut)
             and not self.sync_requests.has_waiting_request()
         ):
-            self.release_snapshots(published)  # If the publication is lost, a new cut replaces it.
-            self._reservation = _Reservation(published, start_time, is_confirmed=False)
+            if not next_cut:  # If the publication is lost, a new cut replaces the snapshot.
+                self.release_snapshots(published)
+            self._reservation = _Reservation(published, start_time, False, plan, next_cut)
             return
         with telemetry.measure("step", "confirm"):
             state = self._request_state(GetManifest())
@@ -377,7 +403,7 @@ class Coordinator:
             self._state.complete_resync_requests(plan.resync_request_ids)
         self._release_source(state)
         if is_reserved and (state.plan_id, state.plan) == (published.plan_id, None):
-            self._reservation = _Reservation(published, start_time, is_confirmed=True)
+            self._reservation = _Reservation(published, start_time, True, plan)
             self._confirmation_seconds = time.monotonic() - start_time
 
     def _create_budget(self, base: ReplicationState, cut_time_ns: int) -> Budget:

@@ -120,6 +120,9 @@ class SyncRequests:
         """Return whether a request waits for the confirmation of a cut that has been taken."""
         return any(entry.snapshot_name for entry in self._list_unanswered())
 
+    def has_due_request(self) -> bool:
+        return bool(self._list_unanswered())
+
     def has_path_request(self) -> bool:
         """Return whether a request waits that a partial point can answer."""
         return any(entry.request.accepts_partial for entry in self._list_unanswered())

@@ -99,6 +99,7 @@ class WindowSteps:
     executor: Executor
     base_clock_ns: int
     read_runs: BitMap64 = dataclasses.field(default_factory=BitMap64)  # See `BaseReads`.
+    early_scan: ScanResult | None = None  # The result of `scan_logs`, if that has already run.
 
     @property
     def window(self) -> WindowId:
@@ -150,6 +151,8 @@ class WindowSteps:
 
     def scan_logs(self) -> ScanResult:
         """Return a result with exactly one dirty set."""
+        if self.early_scan:
+            return self.early_scan
         tasks, scan = self.create_scan_tasks(), ScanResult()
         for start in range(0, len(tasks) + 1, _MAX_BUFFERED_SCAN_RESULTS):
             batch = tasks[start : start + _MAX_BUFFERED_SCAN_RESULTS]
