@@ -6,7 +6,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.records import RecordType
 from fidsync.sender.window.steps import WindowSteps
-from fidsync.source_errors import SnapshotMissingError
+from fidsync.source_errors import BarrierError, SnapshotMissingError
 from tests.faults.model import STRIPE_BYTES, Operation
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, open_job, write_blocks
@@ -243,8 +243,20 @@ def test_write_of_an_evicted_client_that_precedes_an_outage(simulation):
     assert get_fid(simulation, name) in simulation.run_cycle().position.unread_fids
 
 
-def test_plan_is_abandoned_if_a_shard_restarts_before_its_log_is_read(simulation):
-    """The shard may run on a copy that lacks the records of the cut."""
+@pytest.mark.parametrize(
+    ("is_reserved", "error_type", "message"),
+    [
+        (False, SnapshotMissingError, "has restarted since the cut"),
+        (True, BarrierError, "restarted during a cut"),
+    ],
+)
+def test_plan_is_abandoned_if_a_shard_restarts_before_its_log_is_read(
+    simulation, is_reserved, error_type, message
+):
+    """The shard may run on a copy that lacks the records of the cut.
+
+    With a reserved ID, the scan starts before the cut has ended.
+    """
 
     def restart_shards(original, steps):
         for shard in simulation.source.shards:
@@ -253,9 +265,11 @@ def test_plan_is_abandoned_if_a_shard_restarts_before_its_log_is_read(simulation
 
     simulation.finish_replication()
     simulation.client.create_directory(get_path("directory"))
+    if not is_reserved:
+        simulation._coordinator.discard_reservation()
     with (
         patch_function(WindowSteps, "scan_logs", restart_shards),
-        pytest.raises(SnapshotMissingError, match="has restarted since the cut"),
+        pytest.raises(error_type, match=message),
     ):
         simulation._coordinator.run_cycle()
     simulation.finish_replication()
