@@ -64,7 +64,11 @@ INVOCATIONS = [
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
     ),
     Invocation("benchmarks/pack_sizes.py", "--gigabytes 0.03 --delay 0 --workers 0"),
-    Invocation("benchmarks/cached_lookups.py", "--files 20000 --hosts 2", "WARM_BATCH_COUNT = 1"),
+    Invocation(
+        "benchmarks/cached_lookups.py",
+        "--files 20000 --ranges 4 --hosts 2 --workers 1 --windows 1",
+        "SETTLING_WINDOW_COUNT = CUT_SECONDS = 0; TASK_COUNT = CHUNK_TASK_COUNT = 2",
+    ),
     Invocation(
         "benchmarks/backup_site.py",
         "steady idle restore --scale 0.002 --files 100000 --duration 1 --receivers 2 "
