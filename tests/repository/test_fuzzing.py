@@ -43,8 +43,8 @@ from fidsync.repository.maintenance.ledger import (
     LedgerInvalidError,
     LedgerState,
 )
-from fidsync.repository.query.block_reader import BlockReader
 from fidsync.repository.query.key_ranges import KeyRanges
+from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.store.base import HASH_BYTES, compute_checksum
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.keyring import Keyring
@@ -142,7 +142,7 @@ def run(store, table, monkeypatch):
 
 def search_run(store, table, run):
     """The first search misses, so that the second one uses the filter."""
-    reader = BlockReader(store)
+    reader = Scanner(store).blocks
     for fids in (FIDS + 1, FIDS):
         ranges = KeyRanges.from_fids(table, fids)
         frames = list(reader.search_runs(table, [(run, slice(None))], ranges))

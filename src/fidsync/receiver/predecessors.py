@@ -5,8 +5,10 @@ previous checkpoint is already deleted.
 """
 
 import contextlib
+import dataclasses
 import difflib
 
+import numpy as np
 import polars as pl
 
 from fidsync.changelog.columns import to_bitmap
@@ -15,22 +17,20 @@ from fidsync.protocol.receiver import EntryKey, FindOriginals, FindPredecessors,
 from fidsync.receiver.adoption import pair_links
 from fidsync.repository.commits.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.catalog import PointMissingError
-from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CONTENTS, ENTRIES, ORIGINS
+from fidsync.repository.query.key_ranges import KeyRanges
+from fidsync.repository.query.scanner import sort_versions
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
+_STEM_END = b"/"  # The byte after ".".
 _MAX_CANDIDATES = 32
+_MAX_READ_ENTRY_COUNT = 200_000  # The newest tiers are read first.
 
 
 def find_predecessors(repository: Repository, request: FindPredecessors) -> dict[int, Predecessor]:
-    runs = repository.open_plan_view(request.plan_id).list_runs(ENTRIES)
-    return {
-        fid: predecessor
-        for fid, key in request.entries.items()
-        if (predecessor := _find_predecessor(repository, runs, fid, key))
-    }
+    return _search_entries(repository.open_plan_view(request.plan_id), request.entries)
 
 
 def find_originals(repository: Repository, request: FindOriginals) -> dict[int, Predecessor]:
@@ -80,19 +80,41 @@ def _find_by_fingerprint(view: View, files: pl.DataFrame) -> dict[int, int]:
     return dict(pairs["fid", "fid_original"].rows())
 
 
-def _find_predecessor(
-    repository: Repository, runs: list[Run], fid: int, key: EntryKey
-) -> Predecessor | None:
-    parent_fid, name = key
-    stem = name.lstrip(b".").partition(b".")[0]  # Shared by "a.nc", "a.tmp" and ".a.nc.Xq3f".
-    start, end = (parent_fid, stem), (parent_fid, stem + b"/")  # "/" is the byte after ".".
-    batches = repository.scanner.scan_versions(
-        ENTRIES,
-        runs,
-        lambda bounds: bounds.overlaps_range(start, end),
-        lambda rows: ENTRIES.slice_range(rows, start, end),
+def _search_entries(view: View, entries: dict[int, EntryKey]) -> dict[int, Predecessor]:
+    if not entries:
+        return {}
+    parent_fids, stems = zip(*sorted((p, _get_stem(n)) for p, n in entries.values()), strict=True)
+    ranges = KeyRanges.from_bounds(
+        np.array(parent_fids, np.uint64),
+        np.array(stems),
+        np.array([stem + _STEM_END for stem in stems]),
     )
-    versions = next(batches, ENTRIES.schema.to_frame())
+    ranges = dataclasses.replace(ranges, probes=None)  # The filters have whole names.
+    rows, is_complete = view.read_hints(ENTRIES, ranges, _MAX_READ_ENTRY_COUNT)
+    if not is_complete and len(entries) > 1:  # A large directory must not displace the others.
+        results = (_search_entries(view, {fid: key}) for fid, key in entries.items())
+        return {fid: item for result in results for fid, item in result.items()}
+    return {
+        fid: predecessor
+        for fid, key in entries.items()
+        if (predecessor := _select_predecessor(rows, fid, key))
+    }
+
+
+def _get_stem(name: bytes) -> bytes:
+    """Return what "a.nc", "a.tmp" and ".a.nc.Xq3f" share."""
+    return name.lstrip(b".").partition(b".")[0]
+
+
+def _select_predecessor(rows: pl.DataFrame, fid: int, key: EntryKey) -> Predecessor | None:
+    parent_fid, name = key
+    names, stem = pl.col("name"), _get_stem(name)
+    rows = rows.filter(
+        (pl.col("parent_fid") == parent_fid) & (names >= stem) & (names < stem + _STEM_END)
+    )
+    if rows.is_empty():
+        return None
+    versions = sort_versions(ENTRIES, rows.unique())
     # Compaction removes the FID from a tombstone.
     versions = versions.with_columns(
         pl.col("fid").forward_fill().over("name"),

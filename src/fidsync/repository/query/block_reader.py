@@ -2,7 +2,7 @@
 
 import dataclasses
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 
 import numpy as np
 import polars as pl
@@ -13,15 +13,13 @@ from fidsync.repository.format.lookup_blocks import BlockIndex, decode_blocks, i
 from fidsync.repository.format.runs import Run, translate_decoding_errors
 from fidsync.repository.format.sections import read_sections, read_verified_ranges
 from fidsync.repository.format.tables import ENTRIES, Table
-from fidsync.repository.query.cache import RunCache
-from fidsync.repository.query.key_ranges import KeyRanges
-from fidsync.repository.store.base import Store
-
-INDEX_CACHE_BYTES = 512 << 20  # Enough for 2.8 billion rows.
-FILTER_CACHE_BYTES = 256 << 20  # Enough for 200 million FIDs.
+from fidsync.repository.query.cache import CacheMemory, RunCache
+from fidsync.repository.query.key_ranges import KeyRanges, Selection
+from fidsync.repository.store.base import ObjectRange, Store
 
 _FILTER_BYTES_PER_MISS = 16 << 10  # Loading them costs as much as reading a block in vain.
-_BATCH_RUN_COUNT = 128
+_BATCH_RUN_COUNT = 128  # Their indexes and filters are read at once.
+_BATCH_BLOCK_COUNT = 16_384
 _FETCH_BYTES = 8 << 20
 
 
@@ -32,92 +30,110 @@ class _CachedIndex:
     miss_count: int = 0  # Blocks read in vain since the run's filter was last loaded.
 
 
-class BlockReader:
-    """Thread-safe.
+@dataclasses.dataclass
+class _Search:
+    run: Run
+    ranges: KeyRanges
+    is_sparse: bool  # The run probably lacks the keys of `ranges`.
+    is_filtered: bool = False
+    cached: _CachedIndex | None = None
+    block_count: int = 0
 
-    The filter of a run is loaded only once it would have saved its own cost. The runs that hold
-    most old files therefore need none, and a full cache at most doubles the cost of the misses.
+    def apply_filter(self, key_filter: bytes | None) -> None:
+        if key_filter is not None and self.ranges.probes is not None:
+            with translate_decoding_errors(self.run.object_key):
+                self.ranges = self.ranges[match_filter(key_filter, self.ranges.probes)]
+            self.is_filtered = True
+
+    def needs_filter(self) -> bool:
+        if self.is_filtered or self.ranges.probes is None or not self.run.key_filter:
+            return False
+        miss_count = self.is_sparse * len(self.ranges.fids)
+        miss_count += self.cached.miss_count if self.cached else 0
+        return miss_count * _FILTER_BYTES_PER_MISS >= self.run.key_filter.length
+
+
+class BlockReader:
+    """Thread-safe. A search takes one round of reads, and one more for what is not in `memory`.
+
+    The filter of a run is loaded only once it saves its own cost. The runs that hold most old
+    files therefore need none, and a full cache at most doubles the cost of the misses.
     """
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, memory: CacheMemory) -> None:
         self._store = store
-        self.indexes = RunCache[_CachedIndex](INDEX_CACHE_BYTES, lambda item: item.memory_bytes)
-        self.filters = RunCache[bytes](FILTER_CACHE_BYTES, len)
+        self.indexes = RunCache[_CachedIndex](memory, "index", lambda item: item.memory_bytes)
+        self.filters = RunCache[bytes](memory, "filter", len)
 
     def search_runs(
-        self, table: Table, spans: Sequence[tuple[Run, slice]], ranges: KeyRanges
+        self,
+        table: Table,
+        spans: Sequence[tuple[Run, Selection]],
+        ranges: KeyRanges,
+        sparse_keys: Set[str] = frozenset(),
     ) -> Iterator[pl.DataFrame]:
-        """Yield at least the rows of each run in its span of `ranges`, and no row of other FIDs."""
-        for start in range(0, len(spans), _BATCH_RUN_COUNT):
-            yield from self._search_batch(table, spans[start : start + _BATCH_RUN_COUNT], ranges)
+        """Yield at least the rows of each run in its span of `ranges`, and no row of other FIDs.
 
-    def _search_batch(
-        self, table: Table, spans: Sequence[tuple[Run, slice]], ranges: KeyRanges
-    ) -> Iterator[pl.DataFrame]:
-        searches = []
-        for run, span in spans:
-            if ranges.probes is None or (key_filter := self.filters.get(run)) is None:
-                searches.append((run, ranges[span]))
-                continue
-            with translate_decoding_errors(run.object_key):
-                matches = match_filter(key_filter, ranges.probes[span])
-            if matches.any():
-                searches.append((run, ranges[span][matches]))
-        runs = [run for run, _ in searches]
-        indexes = self._load_indexes(runs)
-
-        requests: list[tuple[str, int, int]] = []
-        seeds, block_counts = [], []
-        for (run, run_ranges), cached in zip(searches, indexes, strict=True):
-            index = cached.index
-            positions = run_ranges.find_overlapping(index.keys[:-1], index.keys[1:])
-            offsets = index.offsets[positions]
-            lengths = index.offsets[1:][positions] - offsets
-            requests += zip(itertools.repeat(run.object_key), offsets.tolist(), lengths.tolist())
-            seeds += (positions + index.seed).tolist()
-            block_counts.append(min(len(positions), len(run_ranges.fids)))
-
+        `sparse_keys` are those of the runs that have only a small share of their table's rows.
+        """
+        searches = [
+            _Search(run, ranges[span], run.object_key in sparse_keys) for run, span in spans
+        ]
+        requests: list[ObjectRange] = []
+        seeds: list[int] = []
         found_fids = [ranges.fids[:0]]
-        for rows in self._read_blocks(table, requests, seeds, ranges.fids):
-            found_fids.append(rows.to_series(0).to_numpy())
-            yield rows
-        if ranges.probes is None:
-            return
-        hit_counts = _count_fids_by_run(np.concat(found_fids), runs)
-        for run, cached, block_count, hit_count in zip(
-            runs, indexes, block_counts, hit_counts, strict=True
-        ):
-            # A block of `entries` with the right directory can still lack the name.
-            cached.miss_count += max(block_count - hit_count * (table is not ENTRIES), 0)
-            if (
-                run.key_filter
-                and cached.miss_count * _FILTER_BYTES_PER_MISS >= run.key_filter.length
-            ):
+        for start in range(0, len(searches), _BATCH_RUN_COUNT):
+            for search, index in self._load_sections(searches[start : start + _BATCH_RUN_COUNT]):
+                positions = search.ranges.find_overlapping(index.keys[:-1], index.keys[1:])
+                offsets = index.offsets[positions]
+                lengths = index.offsets[1:][positions] - offsets
+                key = search.run.object_key
+                requests += zip(itertools.repeat(key), offsets.tolist(), lengths.tolist())
+                seeds += (positions + index.seed).tolist()
+                search.block_count = min(len(positions), len(search.ranges.fids))
+                search.cached = None  # An evicted index must be freed.
+            if len(requests) >= _BATCH_BLOCK_COUNT or start + _BATCH_RUN_COUNT >= len(searches):
+                for rows in self._read_blocks(table, requests, seeds, ranges.fids):
+                    found_fids.append(rows.to_series(0).to_numpy())
+                    yield rows
+                requests, seeds = [], []
+        if ranges.probes is not None:
+            self._count_misses(table, searches, np.concat(found_fids))
+
+    def _load_sections(self, searches: list[_Search]) -> list[tuple[_Search, BlockIndex]]:
+        """Apply the filters. Return the searches that have ranges left, with their indexes."""
+        for search in searches:
+            search.apply_filter(self.filters.get(search.run))
+        searches = [search for search in searches if len(search.ranges.fids)]
+        for search in searches:
+            search.cached = self.indexes.get(search.run)
+        unindexed = [search for search in searches if not search.cached]
+        unfiltered = [search for search in searches if search.needs_filter()]
+        sections = [(item.run.object_key, item.run.block_index) for item in unindexed]
+        sections += [(item.run.object_key, item.run.key_filter) for item in unfiltered]
+        contents = read_sections(self._store, [(key, item) for key, item in sections if item])
+        for search, data in zip(unindexed, contents, strict=False):
+            with translate_decoding_errors(search.run.object_key):
+                cached = _CachedIndex(BlockIndex.decode(data), len(data))
+            search.cached = self.indexes.put(search.run, cached)
+        for search, data in zip(unfiltered, contents[len(unindexed) :], strict=True):
+            search.apply_filter(self.filters.put(search.run, data))
+        return [(search, search.cached.index) for search in searches if search.cached]
+
+    def _count_misses(self, table: Table, searches: list[_Search], found_fids: Fids) -> None:
+        hit_counts = _count_fids_by_run(found_fids, [search.run for search in searches])
+        for search, hit_count in zip(searches, hit_counts, strict=True):
+            if not (search.block_count and (cached := self.indexes.get(search.run))):
+                continue
+            if search.is_filtered:
                 cached.miss_count = 0
-                if self.filters.get(run) is None:
-                    [data] = read_sections(self._store, [(run.object_key, run.key_filter)])
-                    self.filters.put(run, data)
-
-    def _load_indexes(self, runs: list[Run]) -> list[_CachedIndex]:
-        cached = list(map(self.indexes.get, runs))
-        sections = [
-            (run.object_key, run.block_index)
-            for run, item in zip(runs, cached, strict=True)
-            if run.block_index and not item
-        ]
-        contents = iter(read_sections(self._store, sections))
-
-        def decode_index(run: Run, data: bytes) -> _CachedIndex:
-            with translate_decoding_errors(run.object_key):
-                return self.indexes.put(run, _CachedIndex(BlockIndex.decode(data), len(data)))
-
-        return [
-            item or decode_index(run, next(contents))
-            for run, item in zip(runs, cached, strict=True)
-        ]
+            elif search.is_sparse:
+                cached.miss_count += search.block_count
+            elif table is not ENTRIES:  # Its filters are the largest, and save least.
+                cached.miss_count += max(search.block_count - hit_count, 0)
 
     def _read_blocks(
-        self, table: Table, requests: list[tuple[str, int, int]], seeds: list[int], fids: Fids
+        self, table: Table, requests: list[ObjectRange], seeds: list[int], fids: Fids
     ) -> Iterator[pl.DataFrame]:
         def fetch_blocks(batch: slice) -> list[bytes]:
             return read_verified_ranges(

@@ -1,7 +1,6 @@
 """The keys that a batch of lookups asks for."""
 
 import dataclasses
-from collections.abc import Iterator
 from typing import Any, Self
 
 import numpy as np
@@ -50,15 +49,6 @@ class KeyRanges:
         return KeyRanges(
             self.fids[selection], self.first_keys[selection], self.last_keys[selection], probes
         )
-
-    def find_spans(
-        self, first_keys: SearchKeys, last_keys: SearchKeys
-    ) -> Iterator[tuple[int, slice]]:
-        """Yield the index of each pair of keys that overlaps some ranges, and their span."""
-        starts = self.last_keys.searchsorted(first_keys, "left")
-        ends = self.first_keys.searchsorted(last_keys, "right")
-        for index in (starts < ends).nonzero()[0].tolist():
-            yield index, slice(starts[index], ends[index])
 
     def find_overlapping(self, first_keys: SearchKeys, last_keys: SearchKeys) -> NDArray[np.intp]:
         """Return the indexes of the sorted blocks or row groups that overlap any range."""

@@ -1,22 +1,23 @@
 """Finding the versions of a batch of keys in all runs of a table."""
 
 import array
-import dataclasses
 import functools
 import itertools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import polars as pl
 from pyroaring import BitMap64
 
+from fidsync.errors import CorruptDataError
 from fidsync.repository.format.arrays import clip_fids, drop_duplicates, match_fids
 from fidsync.repository.format.runs import Run
-from fidsync.repository.format.tables import ENTRIES, Table
+from fidsync.repository.format.tables import Table
 from fidsync.repository.query.cache import RunCheck
-from fidsync.repository.query.key_ranges import KeyRanges, select_fids
-from fidsync.repository.query.run_set import Tier, is_small
+from fidsync.repository.query.key_ranges import KeyRanges, Selection, select_fids
+from fidsync.repository.query.run_set import Overlaps, Tier, is_small
 from fidsync.repository.query.scanner import Scanner
+from fidsync.repository.store.base import MediaError, ObjectMissingError
 
 MIN_MERGING_RANGE_COUNT = 4  # Fewer lookups, as of a path, decode only the row groups they need.
 _CONCURRENT_SEARCH_COUNT = 8  # Other requests need the store's threads too.
@@ -31,77 +32,120 @@ def lookup_versions(
     check_runs: RunCheck,
     *,
     includes_history: bool = False,
+    merges_small_runs: bool = True,
 ) -> Iterator[pl.DataFrame]:
     """Yield, in any order, at least the versions that decide the keys in `ranges` at `point_id`.
 
     The result has only the FIDs of `ranges`, but can have some versions of their other keys. A row
     can occur twice. With `includes_history`, it has all versions up to `point_id`.
+    After the last rows, `check_runs` receives the runs on which the result depends.
     """
-    # For the FID of each range, the point ID of the newest row found that hides all older ones.
-    final_ids = np.full(len(ranges.fids), -1)
-    first_indexes = ranges.fids.searchsorted(ranges.fids)
-    open_ranges = ranges
-    is_open = np.ones(len(ranges.fids), np.bool_)
-    for tier in tiers:
-        if tier.min_point_id > point_id:
-            continue
-        was_open, is_open = is_open, final_ids[first_indexes] <= tier.max_point_id
-        if (is_open != was_open).any():
-            open_ranges = ranges[is_open]
-        open_ids = final_ids[first_indexes[is_open]]
-        spans = [
+    lookup = _Lookup(scanner, table, ranges, point_id, includes_history)
+    lookup.may_merge = merges_small_runs and len(ranges.fids) >= MIN_MERGING_RANGE_COUNT
+    overlaps = {tier: tier.find_overlaps(ranges, point_id) for tier in tiers}
+    overlaps = {tier: item for tier, item in overlaps.items() if len(item.runs)}
+    try:
+        yield from lookup.search_tiers(overlaps, tiers[-1:])
+    except (CorruptDataError, MediaError, ObjectMissingError):
+        if len(overlaps) == 1:
+            raise
+        for tier, item in overlaps.items():  # Newer rows may hide all those of the damaged run.
+            yield from lookup.search_tiers({tier: item}, tiers[-1:])
+    for item in overlaps.values():
+        check_runs(item.select_needed(lookup.final_ids).runs.tolist())
+
+
+class _Lookup:
+    """Searches what is in memory first, and then reads the blocks of all tiers at once."""
+
+    def __init__(
+        self,
+        scanner: Scanner,
+        table: Table,
+        ranges: KeyRanges,
+        point_id: int,
+        includes_history: bool,
+    ) -> None:
+        self.may_merge = False
+        # For the FID of each range, the point ID of the newest row found that hides all older ones.
+        self.final_ids = np.full(len(ranges.fids), -1, np.int64)
+        self._first_indexes = ranges.fids.searchsorted(ranges.fids)
+        self._scanner = scanner
+        self._table = table
+        self._ranges = ranges
+        self._point_id = point_id
+        self._includes_history = includes_history
+
+    def search_tiers(
+        self, overlaps: dict[Tier, Overlaps], deepest_tiers: list[Tier]
+    ) -> Iterator[pl.DataFrame]:
+        return map(self._record_rows, self._read_tiers(overlaps, deepest_tiers))
+
+    def _read_tiers(
+        self, overlaps: dict[Tier, Overlaps], deepest_tiers: list[Tier]
+    ) -> Iterator[pl.DataFrame]:
+        spans: list[tuple[Run, slice]] = []
+        sparse_keys: set[str] = set()
+        for tier, item in overlaps.items():
+            item = item.select_needed(self.final_ids)
+            if (merged := self._merge_small_runs(tier, item)) is not None:
+                is_open = self.final_ids <= item.max_point_ids.max()
+                if (
+                    rows := select_fids(merged, drop_duplicates(self._ranges.fids[is_open]))
+                ).height:
+                    yield rows
+                if not tier.has_large_runs:
+                    continue
+            tier_spans = [s for s in item.list_spans() if merged is None or not is_small(s[0])]
+            spans += tier_spans
+            if tier not in deepest_tiers:
+                sparse_keys.update(run.object_key for run, _ in tier_spans)
+        yield from self._read_row_groups(item for item in spans if not item[0].block_index)
+        block_spans = list(self._narrow_spans(item for item in spans if item[0].block_index))
+        yield from self._scanner.blocks.search_runs(
+            self._table, block_spans, self._ranges, sparse_keys
+        )
+        yield from self._read_row_groups(
             (run, span)
-            for run, span in tier.find_runs(open_ranges)
-            if run.min_point_id <= point_id and open_ids[span].min() <= run.max_point_id
-        ]
-        check_runs(run for run, _ in spans)
-        if table is ENTRIES and tier is tiers[-1]:  # Its filters are the largest, and save least.
-            open_ranges = dataclasses.replace(open_ranges, probes=None)
-        for rows in _search_runs(
-            scanner, table, tier, spans, open_ranges, point_id, includes_history
-        ):
-            yield rows
-            if not includes_history and (table.has_resets or len(table.key_columns) == 1):
-                point_ids = rows["point_id"].to_numpy()
-                is_final = point_ids <= point_id
-                if table.has_resets:
-                    is_final &= rows["resets_file"].to_numpy()
-                indexes = ranges.fids.searchsorted(rows["fid"].to_numpy()[is_final])
-                np.maximum.at(final_ids, indexes, point_ids[is_final])
+            for run, span in spans
+            if run.history_fids and (self._includes_history or self._point_id < run.max_point_id)
+        )
 
+    def _merge_small_runs(self, tier: Tier, overlaps: Overlaps) -> pl.DataFrame | None:
+        """If a run is damaged, searching them singly fails only the lookups that need it."""
+        if not (tier.small_runs and any(map(is_small, overlaps.runs))):
+            return None
+        if self.may_merge:
+            return self._scanner.small_runs.merge_runs(self._table, tier.small_runs)
+        return self._scanner.small_runs.get_cached_rows(tier.small_runs)
 
-def _search_runs(
-    scanner: Scanner,
-    table: Table,
-    tier: Tier,
-    spans: list[tuple[Run, slice]],
-    ranges: KeyRanges,
-    point_id: int,
-    includes_history: bool,
-) -> Iterator[pl.DataFrame]:
-    other_spans = [(run, span) for run, span in spans if not is_small(run)]
-    is_worth_merging = len(other_spans) < len(spans) and len(ranges.fids) >= MIN_MERGING_RANGE_COUNT
-    # If a run is damaged, searching them singly fails only the lookups that need it.
-    if (
-        is_worth_merging
-        and tier.small_runs
-        and (merged := scanner.small_runs.merge_runs(table, tier.small_runs)) is not None
-    ):
-        spans = other_spans
-        if (rows := select_fids(merged, drop_duplicates(ranges.fids))).height:
-            yield rows
-    yield from scanner.blocks.search_runs(
-        table, [item for item in spans if item[0].block_index], ranges
-    )
-    # A large window has hundreds of these, and each can cost two reads from another host.
-    searches = (
-        functools.partial(_search_row_groups, scanner, run, ranges[span], point_id)
-        for run, span in spans
-        if not run.block_index
-        or (run.history_fids and (includes_history or point_id < run.max_point_id))
-    )
-    while batch := list(itertools.islice(searches, _CONCURRENT_SEARCH_COUNT)):
-        yield from itertools.chain(*scanner.store.call_concurrently(*batch))
+    def _narrow_spans(self, spans: Iterable[tuple[Run, slice]]) -> Iterator[tuple[Run, Selection]]:
+        """Omit the ranges for which the rows that were found so far hide those of the run."""
+        for run, span in spans:
+            if len(indexes := (self.final_ids[span] <= run.max_point_id).nonzero()[0]):
+                yield run, span if len(indexes) == span.stop - span.start else indexes + span.start
+
+    def _read_row_groups(self, spans: Iterable[tuple[Run, slice]]) -> Iterator[pl.DataFrame]:
+        # A large window has hundreds of these, and each can cost two reads from another host.
+        scanner, point_id = self._scanner, self._point_id
+        searches = (
+            functools.partial(_search_row_groups, scanner, run, self._ranges[selection], point_id)
+            for run, selection in self._narrow_spans(spans)
+        )
+        while batch := list(itertools.islice(searches, _CONCURRENT_SEARCH_COUNT)):
+            yield from itertools.chain(*scanner.store.call_concurrently(*batch))
+
+    def _record_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
+        table = self._table
+        if not self._includes_history and (table.has_resets or len(table.key_columns) == 1):
+            point_ids = rows["point_id"].to_numpy()
+            is_final = point_ids <= self._point_id
+            if table.has_resets:
+                is_final &= rows["resets_file"].to_numpy()
+            indexes = self._ranges.fids.searchsorted(rows["fid"].to_numpy()[is_final])
+            np.maximum.at(self.final_ids, indexes, point_ids[is_final])
+            self.final_ids = self.final_ids[self._first_indexes]
+        return rows
 
 
 def _search_row_groups(

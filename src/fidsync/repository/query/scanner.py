@@ -27,7 +27,13 @@ from fidsync.repository.format.runs import (
 from fidsync.repository.format.sections import Section, read_sections
 from fidsync.repository.format.tables import CHUNKS, PENDING, Key, Table, get_block_start
 from fidsync.repository.query.block_reader import BlockReader
-from fidsync.repository.query.cache import RunCache, RunCheck, estimate_cached_bytes, skip_run_check
+from fidsync.repository.query.cache import (
+    CacheMemory,
+    RunCache,
+    RunCheck,
+    estimate_cached_bytes,
+    skip_run_check,
+)
 from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, RunSet
 from fidsync.repository.query.small_runs import SmallRunMerger
 from fidsync.repository.store.base import Store
@@ -37,10 +43,9 @@ BATCH_MEMORY_BYTES = 16 << 20
 # Its lookups in compacted runs bypass that cache, and its sampling queries would only fill it.
 RECEIVER_ROW_CACHE_BYTES = 48 << 20
 
-_FOOTER_CACHE_BYTES = 24 << 20  # As stored. A parsed footer is about ten times as large.
-_ROW_CACHE_BYTES = 256 << 20
-_CHILD_FID_CACHE_BYTES = 256 << 20
-_GROUP_FID_CACHE_BYTES = 128 << 20
+CACHE_BYTES = 768 << 20  # For indexes, filters, footers, FID sets and level 0 together.
+_ROW_CACHE_BYTES = 256 << 20  # Row groups have their own bound, so that a scan evicts no index.
+_PARSED_FOOTER_FACTOR = 10  # Its size in memory, relative to the stored one.
 _CACHED_RUN_SET_COUNT = 4
 _MAX_OPENED_RUN_COUNT = 512
 _HISTORY_FIDS_INDEX = -1  # In the cache of the FIDs of row groups.
@@ -64,26 +69,29 @@ class CachedGroup:
 class Scanner:
     """Reads runs through LRU caches of footers and decoded row groups. Thread-safe."""
 
-    def __init__(self, store: Store) -> None:
-        self.blocks = BlockReader(store)
-        self.small_runs = SmallRunMerger(store)
+    def __init__(self, store: Store, cache_bytes: int = CACHE_BYTES) -> None:
+        self.memory = memory = CacheMemory(cache_bytes)
+        self.blocks = BlockReader(store, memory)
+        self.small_runs = SmallRunMerger(store, memory)
         self.store = store
         # Small lookups read all tiers at once, which saves about 20 requests in sequence each. It
         # is off because a lookup then cannot stop at the newest version. Turn it on in a process
         # that makes a few lookups on S3. See journal/decisions/large-repository.md.
         self.overlaps_tiers = False
         self._readers = RunCache[RunReader](
-            _FOOTER_CACHE_BYTES, lambda reader: reader.run.footer_length
+            memory, "footer", lambda reader: _PARSED_FOOTER_FACTOR * reader.run.footer_length
         )
         self.resize_row_cache(_ROW_CACHE_BYTES)
-        self._child_fids = RunCache[BitMap64](_CHILD_FID_CACHE_BYTES, _measure_bitmap)
-        self._group_fids = RunCache[Fids](_GROUP_FID_CACHE_BYTES, lambda fids: fids.nbytes + 512)
+        self._child_fids = RunCache[BitMap64](memory, "child FIDs", _measure_bitmap)
+        self._group_fids = RunCache[Fids](memory, "group FIDs", lambda fids: fids.nbytes + 512)
         self._run_sets = cachetools.LRUCache[object, RunSet](_CACHED_RUN_SET_COUNT)
         self._used_run_sets = weakref.WeakSet[RunSet]()  # Cached, or held by a view.
         self._lock = threading.Lock()
 
     def resize_row_cache(self, max_bytes: int) -> None:
-        self._groups = RunCache[CachedGroup](max_bytes, lambda group: group.memory_bytes)
+        self._groups = RunCache[CachedGroup](
+            CacheMemory(max_bytes), "row group", lambda group: group.memory_bytes
+        )
 
     def load_run_set(
         self, manifest: Manifest, list_runs: Callable[[Manifest], list[Run]]
@@ -98,9 +106,8 @@ class Scanner:
                 self._run_sets[key] = run_set
                 self._used_run_sets.add(run_set)
                 checksums = set[str]().union(*(item.checksums for item in self._used_run_sets))
-            caches = self._readers, self._groups, self._child_fids, self.small_runs.tables
-            for cache in (*caches, self._group_fids, self.blocks.indexes, self.blocks.filters):
-                cache.retain_runs(checksums)
+            for memory in (self.memory, self._groups.memory):
+                memory.retain_runs(checksums)
         return run_set
 
     def open_run(self, run: Run) -> RunReader:

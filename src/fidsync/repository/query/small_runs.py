@@ -13,37 +13,36 @@ from fidsync.errors import CorruptDataError
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.sections import Section, read_sections
 from fidsync.repository.format.tables import TABLES, Table
-from fidsync.repository.query.cache import RunCache, estimate_cached_bytes
+from fidsync.repository.query.cache import CacheMemory, RunCache, estimate_cached_bytes
 from fidsync.repository.store.base import Store, StoreError
 
 MAX_MERGED_BYTES = 128 << 20
 
-_CACHE_BYTES = 384 << 20  # For all of level 0. A lookup would evict each tier before its next use.
 _READ_ERRORS = CorruptDataError, StoreError, pl.exceptions.PolarsError, pl.exceptions.PanicException
 
 
 class SmallRunMerger:
     """Thread-safe."""
 
-    def __init__(self, store: Store) -> None:
-        self.tables = RunCache[tuple[Sequence[Run], pl.DataFrame]](
-            _CACHE_BYTES, lambda item: sum(map(estimate_cached_bytes, item[0]))
+    def __init__(self, store: Store, memory: CacheMemory) -> None:
+        self._tables = RunCache[tuple[Sequence[Run], pl.DataFrame]](
+            memory, "small runs", lambda item: sum(map(estimate_cached_bytes, item[0]))
         )
         self._store = store
         self._locks = {name: threading.Lock() for name in TABLES}
 
     def merge_runs(self, table: Table, runs: Sequence[Run]) -> pl.DataFrame | None:
         """Return the rows of `runs` sorted by FID, or None if any of them is unreadable."""
-        if (rows := self._get_cached(runs)) is not None:
+        if (rows := self.get_cached_rows(runs)) is not None:
             return rows
         # All tasks of a window ask for the runs of the previous one at the same time.
         with self._locks[table.name], contextlib.suppress(*_READ_ERRORS):
-            if (rows := self._get_cached(runs)) is None:
-                _, rows = self.tables.put(runs[0], (runs, self._read_runs(table, runs)))
+            if (rows := self.get_cached_rows(runs)) is None:
+                _, rows = self._tables.put(runs[0], (runs, self._read_runs(table, runs)))
         return rows
 
-    def _get_cached(self, runs: Sequence[Run]) -> pl.DataFrame | None:
-        item = self.tables.get(runs[0])
+    def get_cached_rows(self, runs: Sequence[Run]) -> pl.DataFrame | None:
+        item = self._tables.get(runs[0])
         return item[1] if item and item[0] == runs else None
 
     def _read_runs(self, table: Table, runs: Sequence[Run]) -> pl.DataFrame:

@@ -168,6 +168,29 @@ class View:
         rows = table.concat_rows(list(frames)).filter(pl.col("point_id") <= self.point_id)
         return sort_versions(table, rows.unique())
 
+    def read_hints(
+        self, table: Table, ranges: KeyRanges, max_count: int
+    ) -> tuple[pl.DataFrame, bool]:
+        """Like `read_versions`, for a caller that verifies the result, so no run is checked.
+
+        Older tiers are omitted once `max_count` rows have been read. Also return whether none was.
+        """
+        tiers, frames = self._run_set.get_table(self._epoch, table).tiers, []
+        for rows in lookup_versions(
+            self.scanner,
+            table,
+            tiers,
+            ranges,
+            self.point_id,
+            skip_run_check,
+            includes_history=True,
+            merges_small_runs=False,
+        ):
+            frames.append(rows)
+            if (max_count := max_count - rows.height) < 0:
+                break
+        return table.concat_rows(frames), max_count >= 0
+
     def lookup_entries(self, keys: pl.DataFrame) -> pl.DataFrame:
         """Return the entries that have the `parent_fid` and `name` of a row of `keys`."""
         keys = keys.select(ENTRIES.key_columns).sort(ENTRIES.key_columns)
