@@ -174,7 +174,7 @@ def test_only_old_unused_files_are_deleted(backend, directory):
     for path in directory.iterdir():
         os.utime(path, (0, 0))
     new_path.touch()
-    store.delete_unused_objects(used_key.__eq__)
+    store.delete_unused_objects(used_key.__eq__, lambda _: True)
     assert set(directory.iterdir()) == {new_path, directory / used_key.replace("/", "+")}
 
 

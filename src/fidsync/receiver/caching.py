@@ -50,12 +50,13 @@ def create_cache_handlers(cache: CachedStore) -> Handlers:
 def start_cache_cleanup(
     cache: CachedStore, peers: Peers, get_leader_index: Callable[[], int]
 ) -> None:
-    """Keep only the live runs for which this host is preferred."""
+    """Keep the live runs for which this host is preferred, and those that it prefetches."""
     seconds = _CLEANUP_INTERVAL_SECONDS
 
     def clean_cache() -> None:
         keys = peers.call(get_leader_index(), ListLiveObjects(), seconds)
-        own_keys = {key for key in keys if peers.select_host(key) == peers.host}
-        cache.delete_unused_objects(own_keys.__contains__)
+        cache.delete_unused_objects(
+            lambda key: key in keys and peers.select_host(key) == peers.host, keys.__contains__
+        )
 
     start_loop("cache cleanup", clean_cache, seconds, initial_delay_seconds=seconds)

@@ -4,6 +4,7 @@ Both choices serve efficiency only. They need no agreement, and no request to th
 """
 
 import contextlib
+import functools
 import ipaddress
 import itertools
 import random
@@ -29,6 +30,7 @@ _TIMEOUT_SECONDS = 1.5  # Within one site.
 _FAILURE_DELAY_SECONDS = 10.0  # For which a failed receiver gets no cache reads.
 _MIN_CHECKED_KEY_COUNT = 64
 _MAX_CHECKED_KEY_COUNT = 512  # By one peer: one round of requests, and about 0.5 s of its CPU.
+_MAX_TESTED_RANGE_COUNT = 1024  # Each host owns some of so many.
 _MAX_TRANSFER_COUNT = 16  # Bounds memory. The preferred host reads further objects from the store.
 
 
@@ -105,6 +107,8 @@ class Peers:
         self._retry_times = [0.0] * len(addresses)
         self._threads = ThreadPoolExecutor(64)
         self._transfer_slots = threading.Semaphore(_MAX_TRANSFER_COUNT)
+        self.select_host = functools.lru_cache(1 << 15)(self._select_host)
+        self._select_owner_host = functools.lru_cache(1 << 15)(self._rank_owner_hosts)
 
     def call(self, index: int, request: Request[ReplyT], deadline_seconds: float | None) -> ReplyT:
         return self._clients[index].call(request, deadline_seconds)
@@ -124,10 +128,17 @@ class Peers:
                     return msgspec.structs.replace(status, leader_index=index)
         return None
 
-    def select_host(self, key: str) -> str:
+    def owns_any_range(self, range_indexes: range) -> bool:
+        hosts = map(self._select_owner_host, range_indexes[:_MAX_TESTED_RANGE_COUNT])
+        return self.host in hosts
+
+    def _select_host(self, key: str) -> str:
         """Return the host that caches the object: that of its range's owner, if it has one."""
         if (range_index := parse_range_tag(key)) is None:
             return max(set(self._hosts), key=lambda host: rank_owner(host, key))
+        return self._select_owner_host(range_index)
+
+    def _rank_owner_hosts(self, range_index: int) -> str:
         owner_name = max(self._names, key=lambda name: rank_owner(name, range_index))
         return self._hosts[self._names.index(owner_name)]
 

@@ -10,11 +10,12 @@ from typing import Any, NamedTuple
 from fidsync import telemetry, tracing
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError
-from fidsync.protocol.receiver import ReduceTask, select_lane
+from fidsync.protocol.receiver import Lookup, ReduceTask, select_lane
 from fidsync.receiver.caching import create_cache_handlers, open_cached_store
 from fidsync.receiver.combining import combine_lookups
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.peers import Peers
+from fidsync.receiver.prefetch import Prefetcher
 from fidsync.repository.commits.batching import BatchingChain
 from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
@@ -52,6 +53,7 @@ class RequestServer:
         self.initialization_error: str | None = None
         self._keyring = store.keyring if isinstance(store, EncryptedStore) else None
         self._peers = peers
+        self._prefetcher = self.cache and Prefetcher(self.repository, self.cache, peers)
         self._error: str | None = None
         self._error_time = -math.inf
         self._start_times: list[float] = []  # Of the requests in progress.
@@ -83,6 +85,8 @@ class RequestServer:
             with telemetry.measure("request", type(request).__name__), telemetry.measure("handler"):
                 if isinstance(request, ReduceTask):
                     tracing.annotate_span(window_id=request.window.plan_id)
+                if self._prefetcher and isinstance(request, Lookup):
+                    self._prefetcher.start_prefetch(request.plan_id, request.base_clock_ns)
                 return handler(self.repository, request)
         except (StoreError, CorruptDataError) as error:
             logger.error("request failed", extra={"error": str(error)})

@@ -6,6 +6,7 @@ copies always come from the store, so the cache never proves that an object exis
 
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import shutil
@@ -39,6 +40,8 @@ _DISK_TIMEOUT_SECONDS = 1.0
 # The cache leaves the smaller of these to other programs.
 _MIN_FREE_FRACTION, _MIN_FREE_BYTES = 0.15, 10 << 30
 _MIN_UNUSED_SECONDS = 60.0  # A new run enters the cache before a manifest lists it.
+_MIN_UNUSED_COPY_SECONDS = 3600.0  # An idle source causes no prefetch, which would mark it as used.
+_EVICTION_FACTOR = 1.2  # Of the minimum free space. The difference is for new runs.
 
 
 class Peers(Protocol):
@@ -147,14 +150,40 @@ class CachedStore(Store):
     def discard_file(self, key: str) -> None:
         self._access_disk(self._get_path(key).unlink)
 
-    def delete_unused_objects(self, is_used: Callable[[str], bool]) -> None:
-        """Also deletes the temporary files of killed processes."""
+    def fetch_object(self, key: str, *, is_urgent: bool = False) -> None:
+        """Copy `key` to the disk unless it is there, and mark it as used. Errors are ignored.
+
+        Only with `is_urgent` may it use the space that eviction keeps free for new runs.
+        """
+        with contextlib.suppress(OSError, FidsyncError):
+            try:
+                os.utime(self._get_path(key))
+            except FileNotFoundError:
+                self._write_file(
+                    key, lambda: self._store.get(key), 1 if is_urgent else _EVICTION_FACTOR
+                )
+
+    def delete_unused_objects(
+        self, is_preferred: Callable[[str], bool], is_live: Callable[[str], bool]
+    ) -> None:
+        """Also deletes the temporary files of killed processes, and old files on a full disk."""
+        files = []
         with contextlib.suppress(OSError), os.scandir(self._directory) as entries:
             for entry in entries:
                 with contextlib.suppress(OSError):
-                    is_old = abs(time.time() - entry.stat().st_mtime) > _MIN_UNUSED_SECONDS
-                    if is_old and not is_used(entry.name.replace("+", "/")):
-                        os.unlink(entry)
+                    files.append((abs(time.time() - entry.stat().st_mtime), entry.name))
+        kept_names = []
+        for age, name in sorted(files, reverse=True):
+            if age > _MIN_UNUSED_SECONDS:
+                key = name.replace("+", "/")
+                if is_preferred(key) or (is_live(key) and age < _MIN_UNUSED_COPY_SECONDS):
+                    kept_names.append(name)
+                else:
+                    with contextlib.suppress(OSError):
+                        (self._directory / name).unlink()
+        with contextlib.suppress(OSError):
+            for name in itertools.takewhile(lambda _: self._is_full(_EVICTION_FACTOR), kept_names):
+                (self._directory / name).unlink(missing_ok=True)
 
     def _read_store(self, ranges: list[ObjectRange]) -> dict[ObjectRange, bytes]:
         ranges_by_key = _group_ranges(ranges)
@@ -191,8 +220,7 @@ class CachedStore(Store):
             self._fill_threads.submit(self._fill_object, key)
 
     def _fill_object(self, key: str) -> None:
-        with contextlib.suppress(OSError, FidsyncError):
-            self._write_file(key, lambda: self._store.get(key))
+        self.fetch_object(key)
         with self._lock:
             self._miss_counts[key] = 0
 
@@ -205,14 +233,13 @@ class CachedStore(Store):
         if _is_cached(key):
             self._access_disk(lambda: self._write_file(key, lambda: data))
 
-    def _write_file(self, key: str, get_data: Callable[[], Buffer]) -> None:
+    def _write_file(self, key: str, get_data: Callable[[], Buffer], free_factor: float = 1) -> None:
         """The temporary file also keeps other processes from fetching the same run."""
         path = self._get_path(key)
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        total_bytes, _, free_bytes = shutil.disk_usage(self._directory)
         if path.exists():
             return
-        if free_bytes < min(_MIN_FREE_FRACTION * total_bytes, _MIN_FREE_BYTES):
+        if self._is_full(free_factor):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         temporary_path = path.with_name(path.name + TEMPORARY_SUFFIX)
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
@@ -223,6 +250,10 @@ class CachedStore(Store):
         except BaseException:
             temporary_path.unlink(missing_ok=True)
             raise
+
+    def _is_full(self, free_factor: float) -> bool:
+        total_bytes, _, free_bytes = shutil.disk_usage(self._directory)
+        return free_bytes < free_factor * min(_MIN_FREE_FRACTION * total_bytes, _MIN_FREE_BYTES)
 
     def _read_files(self, ranges: list[ObjectRange]) -> dict[ObjectRange, bytes]:
         found = {}
