@@ -4,6 +4,7 @@ import os
 import random
 import stat
 import threading
+import time
 from unittest import mock
 
 import pytest
@@ -176,6 +177,20 @@ def test_only_old_unused_files_are_deleted(backend, directory):
     new_path.touch()
     store.delete_unused_objects(used_key.__eq__, lambda _: True)
     assert set(directory.iterdir()) == {new_path, directory / used_key.replace("/", "+")}
+
+
+def test_recent_copies_of_live_runs_are_kept_until_the_disk_is_full(backend, directory):
+    history = publish_history(store := CachedStore(backend, directory))
+    keys = [run.object_key for run in list_runs(history.repository)][:4]
+    paths = [directory / key.replace("/", "+") for key in keys]
+    for index, path in enumerate(paths):
+        os.utime(path, (0, time.time() - 100 - index))
+    store.delete_unused_objects(lambda _: False, keys[:3].__contains__)
+    assert [path.exists() for path in paths] == [True, True, True, False]
+    store.fetch_object(keys[2])
+    with mock.patch.object(store, "_is_full", lambda _: paths[1].exists()):
+        store.delete_unused_objects(keys.__contains__, keys.__contains__)
+    assert [path.exists() for path in paths] == [True, False, True, False]
 
 
 def test_new_runs_enter_the_cache_of_the_preferred_host(backend, directory):

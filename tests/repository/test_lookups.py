@@ -1,6 +1,7 @@
 """Lookups through lookup blocks equal scans, read little, and survive the loss of one copy."""
 
 import random
+from unittest import mock
 
 import duckdb
 import polars as pl
@@ -9,6 +10,8 @@ from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.errors import CorruptDataError
+from fidsync.protocol.receiver import FindPredecessors, Predecessor
+from fidsync.receiver import predecessors
 from fidsync.repository.format import runs
 from fidsync.repository.format.key_filter import encode_filter, hash_entry_keys
 from fidsync.repository.format.manifest import generate_key
@@ -44,9 +47,10 @@ def store_run(repository, table, rows, point_id=1, level=3):
     return replace(run, epoch=1, level=level)
 
 
-def open_view(repository, live_runs, point_id=9, scanner=None):
+def open_view(repository, live_runs, point_id=9, scanner=None, check_runs=list):
     manifest = replace(repository.read_manifest(), inline_runs=live_runs)
-    return View(repository.catalog, scanner or Scanner(repository.store), manifest, 1, point_id)
+    scanner = scanner or Scanner(repository.store)
+    return View(repository.catalog, scanner, manifest, 1, point_id, check_runs)
 
 
 def generate_value(generator, dtype):
@@ -122,6 +126,78 @@ def test_scattered_lookup_reads_about_one_small_block(repository, requests):
     assert max(length for _, _, length in requests) < 1000
     assert view.read_inodes(BitMap64([2, 4, 16]))["point_id"].to_list() == [1, 2, 3]
     assert view.scanner.blocks.filters.get(live_runs[0]) is None
+
+
+def store_tiers(repository):
+    """The run with the point ID `i` has the multiples of `i`."""
+    return [
+        store_run(repository, INODES, {"fid": range(0, 4000, point_id)}, point_id, 1)
+        for point_id in range(1, 10)
+    ]
+
+
+def check_tiers(view, fids):
+    expected = [max(i for i in range(1, 10) if fid % i == 0) for fid in fids]
+    assert view.read_inodes(BitMap64(fids))["point_id"].to_list() == expected
+
+
+def test_all_tiers_are_read_in_one_round_after_their_indexes(repository, monkeypatch):
+    view = open_view(repository, store_tiers(repository))
+    get_ranges = mock.Mock(wraps=repository.store.get_ranges)
+    monkeypatch.setattr(repository.store, "get_ranges", get_ranges)
+    for start, round_count in (0, 2), (1, 1):
+        get_ranges.reset_mock()
+        check_tiers(view, range(start, 4000, 31))
+        assert sum(bool(call.args[0]) for call in get_ranges.call_args_list) == round_count
+
+
+@pytest.mark.parametrize("cache_bytes", [0, 3000])
+def test_indexes_and_filters_share_one_bound(repository, cache_bytes):
+    scanner = Scanner(repository.store, cache_bytes)
+    view = open_view(repository, store_tiers(repository), scanner=scanner)
+    for start in range(3):
+        check_tiers(view, range(start, 4000, 31))
+        assert cache_bytes / 2 <= scanner.memory.used_bytes <= cache_bytes
+
+
+def test_lookup_depends_only_on_the_runs_that_newer_rows_do_not_hide(repository):
+    live_runs, checked_runs = store_tiers(repository), []
+    view = open_view(repository, live_runs, check_runs=checked_runs.extend)
+    for is_lost in (False, True):
+        if is_lost:
+            key = live_runs[0].object_key
+            repository.store.delete_objects([key, get_copy_key(key)])
+        checked_runs.clear()
+        check_tiers(view, [7, 9])
+        assert set(checked_runs) == set(live_runs[6:])
+    with pytest.raises(ObjectMissingError, match=key):
+        check_tiers(view, [7, 11])
+
+
+def test_lookup_of_one_fid_uses_the_loaded_small_runs(repository, requests, monkeypatch):
+    monkeypatch.setattr(runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", 1000)
+    live_runs = [store_run(repository, INODES, {"fid": range(i, 30, 3)}, level=0) for i in range(3)]
+    (view := open_view(repository, live_runs)).load_recent_runs(INODES)
+    requests.clear()
+    assert view.read_inodes(BitMap64([14]))["fid"].to_list() == [14]
+    assert requests == []
+
+
+def test_predecessor_is_found_beside_a_directory_that_exceeds_the_limit(repository, monkeypatch):
+    monkeypatch.setattr(predecessors, "_MAX_READ_ENTRY_COUNT", 100)
+    monkeypatch.setattr("fidsync.repository.query.block_reader._FETCH_BYTES", 1)
+    names = [b"b.%d" % index for index in range(300)]
+    old_rows = {"parent_fid": 2, "name": [b"a.nc", b"a.old.nc", b"ab.nc"], "fid": [7, 8, 9]}
+    live_runs = [
+        store_run(repository, ENTRIES, old_rows, 1, 4),
+        store_run(repository, ENTRIES, {"parent_fid": [2], "name": b"a.nc", "deleted": True}, 3, 3),
+        store_run(repository, ENTRIES, {"parent_fid": 1, "name": names, "fid": range(300)}, 5, 2),
+    ]
+    request = FindPredecessors({500: (1, b"b.x"), 501: (2, b".a.nc.X"), 502: (2, b"c")})
+    base = mock.Mock(open_plan_view=lambda _: open_view(repository, live_runs))
+    results = predecessors.find_predecessors(base, request)
+    assert results.keys() == {500, 501}
+    assert results[501] == Predecessor(7, 2)
 
 
 def test_caches_drop_the_runs_of_old_manifests(repository):

@@ -3,11 +3,19 @@
 import itertools
 from collections.abc import Iterator
 
+import numpy as np
 import polars as pl
 from blake3 import blake3
 
 from fidsync.changelog.columns import RANGE_SCHEMA
-from fidsync.changelog.ranges import END, align_ranges, clip_ranges, split_ranges, subtract_ranges
+from fidsync.changelog.ranges import (
+    END,
+    Integers,
+    align_ranges,
+    clip_ranges,
+    split_ranges,
+    subtract_ranges,
+)
 from fidsync.protocol.frames import HASHED_RANGE_SCHEMA, decode_frame, encode_frame
 from fidsync.protocol.receiver import HashRanges, ListEmptyRanges, LookupIntactChunks, ReplaceChunks
 from fidsync.protocol.results import TaskOutput, TaskResult
@@ -30,18 +38,42 @@ _CHUNK_LENGTH = pl.coalesce("chunk_length", "length")
 
 def hash_ranges(repository: Repository, request: HashRanges) -> bytes:
     ranges = decode_frame(request.ranges)
-    chunks = _clip_chunks(_open_view(repository, request).read_chunks(ranges), ranges)
-    owners = ranges[chunks["range_index"]]
-    chunks = chunks.with_columns(start=owners["offset"], is_damaged=owners["is_damaged"])
-    is_whole = pl.col("chunk_length").is_null() & (pl.col("offset") == pl.col("start"))
-    is_known = is_whole & pl.col("range_index").is_unique() & ~pl.col("is_damaged")
-    is_cheap = _CHUNK_LENGTH.sum() <= _MAX_READ_AMPLIFICATION * pl.col("length").sum()
-    unknown = chunks.filter(~is_known & (pl.col("is_damaged") | is_cheap.over("range_index")))
+    chunks = _open_view(repository, request).read_chunks(ranges)
+    known_indexes, unknown_indexes = _classify_ranges(chunks, ranges)
+    frames = [pl.DataFrame([chunks[name] for name in HASHED_RANGE_SCHEMA])[known_indexes]]
+    if len(unknown_indexes):
+        frames.append(_hash_stored_data(repository, chunks, ranges[unknown_indexes]))
+    return encode_frame(pl.concat(frames))
 
+
+def _classify_ranges(chunks: pl.DataFrame, ranges: pl.DataFrame) -> tuple[Integers, Integers]:
+    """Return the indexes of the `chunks` with the hash of a range, and of the `ranges` to read.
+
+    This uses NumPy, because each Polars query costs about as much as a lookup of 20 files.
+    """
+    row_indexes = pl.Series("row_index", np.arange(len(chunks)))
+    parts = clip_ranges(pl.DataFrame([*map(chunks.get_column, RANGE_SCHEMA), row_indexes]), ranges)
+    rows, owners, offsets, lengths = (
+        parts[name].to_numpy() for name in ("row_index", "range_index", "offset", "length")
+    )
+    stored_lengths = np.fmax(chunks["chunk_length"].to_numpy(), chunks["length"].to_numpy())[rows]
+    is_damaged = ranges["is_damaged"].to_numpy()[owners]
+    is_whole = (lengths >= stored_lengths) & (offsets == ranges["offset"].to_numpy()[owners])
+    is_known = is_whole & (np.bincount(owners)[owners] == 1) & ~is_damaged
+    read_bytes, used_bytes = (np.bincount(owners, sizes) for sizes in (stored_lengths, lengths))
+    is_cheap = (read_bytes <= _MAX_READ_AMPLIFICATION * used_bytes)[owners]
+    return rows[is_known], np.unique(owners[~is_known & (is_damaged | is_cheap)])
+
+
+def _hash_stored_data(
+    repository: Repository, chunks: pl.DataFrame, ranges: pl.DataFrame
+) -> pl.DataFrame:
+    chunks = _clip_chunks(chunks, ranges)
+    starts = ranges["offset"].gather(chunks["range_index"])
     rows = []
     parts = zip(
-        unknown.select("fid", "start", "offset").iter_rows(),
-        _read_chunks(repository, unknown),
+        zip(chunks["fid"], starts, chunks["offset"], strict=True),
+        _read_chunks(repository, chunks),
         strict=True,
     )
     for (fid, start), range_parts in itertools.groupby(parts, lambda part: part[0][:2]):
@@ -53,8 +85,7 @@ def hash_ranges(repository: Repository, request: HashRanges) -> bytes:
             end = offset + len(data)
         else:
             rows.append((fid, start, end - start, hasher.digest(HASH_BYTES)))
-    known = chunks.filter(is_known).select(HASHED_RANGE_SCHEMA.names())
-    return encode_frame(pl.concat([known, pl.DataFrame(rows, HASHED_RANGE_SCHEMA, orient="row")]))
+    return pl.DataFrame(rows, HASHED_RANGE_SCHEMA, orient="row")
 
 
 def lookup_intact_chunks(repository: Repository, request: LookupIntactChunks) -> bytes:

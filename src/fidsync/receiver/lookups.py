@@ -40,8 +40,9 @@ def lookup_inodes(repository: Repository, request: messages.LookupInodes) -> mes
         has_data = is_in_bitmap(to_bitmap(view.read_chunks(starts.cast(RANGE_SCHEMA))["fid"]))
         is_trusted = has_data | ~has_file_type(stat.S_IFREG) | (pl.col("size") == 0)
         inodes = inodes.with_columns(data_version=pl.when(is_trusted).then("data_version"))
-    rows = encode_frame(inodes.with_columns(hash_xattrs(inodes)))
-    return messages.BaseInodes(rows, pending_fids, job_fids)
+    if inodes["xattrs"].count():
+        inodes = inodes.with_columns(hash_xattrs(inodes))
+    return messages.BaseInodes(encode_frame(inodes), pending_fids, job_fids)
 
 
 def lookup_ancestors(repository: Repository, request: messages.LookupAncestors) -> bytes:

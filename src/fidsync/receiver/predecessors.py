@@ -19,14 +19,15 @@ from fidsync.repository.commits.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.tables import CONTENTS, ENTRIES, ORIGINS
 from fidsync.repository.query.key_ranges import KeyRanges
-from fidsync.repository.query.scanner import sort_versions
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
-_STEM_END = b"/"  # The byte after ".".
 _MAX_CANDIDATES = 32
 _MAX_READ_ENTRY_COUNT = 200_000  # The newest tiers are read first.
+_SEARCH_SCHEMA = pl.Schema(
+    {"parent_fid": pl.UInt64, "start": pl.Binary, "end": pl.Binary, "searched_fid": pl.UInt64}
+)
 
 
 def find_predecessors(repository: Repository, request: FindPredecessors) -> dict[int, Predecessor]:
@@ -83,52 +84,46 @@ def _find_by_fingerprint(view: View, files: pl.DataFrame) -> dict[int, int]:
 def _search_entries(view: View, entries: dict[int, EntryKey]) -> dict[int, Predecessor]:
     if not entries:
         return {}
-    parent_fids, stems = zip(*sorted((p, _get_stem(n)) for p, n in entries.values()), strict=True)
-    ranges = KeyRanges.from_bounds(
-        np.array(parent_fids, np.uint64),
-        np.array(stems),
-        np.array([stem + _STEM_END for stem in stems]),
-    )
+    searches = sorted((key[0], *_get_name_range(key[1]), fid) for fid, key in entries.items())
+    parent_fids, starts, ends, _ = zip(*searches, strict=True)
+    ranges = KeyRanges.from_bounds(np.array(parent_fids, np.uint64), starts, ends)
     ranges = dataclasses.replace(ranges, probes=None)  # The filters have whole names.
     rows, is_complete = view.read_hints(ENTRIES, ranges, _MAX_READ_ENTRY_COUNT)
     if not is_complete and len(entries) > 1:  # A large directory must not displace the others.
         results = (_search_entries(view, {fid: key}) for fid, key in entries.items())
         return {fid: item for result in results for fid, item in result.items()}
-    return {
-        fid: predecessor
-        for fid, key in entries.items()
-        if (predecessor := _select_predecessor(rows, fid, key))
-    }
-
-
-def _get_stem(name: bytes) -> bytes:
-    """Return what "a.nc", "a.tmp" and ".a.nc.Xq3f" share."""
-    return name.lstrip(b".").partition(b".")[0]
-
-
-def _select_predecessor(rows: pl.DataFrame, fid: int, key: EntryKey) -> Predecessor | None:
-    parent_fid, name = key
-    names, stem = pl.col("name"), _get_stem(name)
-    rows = rows.filter(
-        (pl.col("parent_fid") == parent_fid) & (names >= stem) & (names < stem + _STEM_END)
+    candidates = _select_candidates(rows, pl.DataFrame(searches, _SEARCH_SCHEMA, orient="row"))
+    ranked = sorted(
+        candidates.rows(),
+        key=lambda row: (difflib.SequenceMatcher(None, entries[row[0]][1], row[1]).ratio(), row[2]),
     )
-    if rows.is_empty():
-        return None
-    versions = sort_versions(ENTRIES, rows.unique())
-    # Compaction removes the FID from a tombstone.
-    versions = versions.with_columns(
-        pl.col("fid").forward_fill().over("name"),
-        end_point_id=pl.when("deleted")
-        .then("point_id")
-        .otherwise(pl.col("point_id").shift(-1).over("name")),
+    return {fid: Predecessor(old, end_id and end_id - 1) for fid, _, _, old, end_id in ranked}
+
+
+def _get_name_range(name: bytes) -> tuple[bytes, bytes]:
+    stem = name.lstrip(b".").partition(b".")[0]  # Shared by "a.nc", "a.tmp" and ".a.nc.Xq3f".
+    return stem, stem + b"/"  # "/" is the byte after ".".
+
+
+def _select_candidates(rows: pl.DataFrame, searches: pl.DataFrame) -> pl.DataFrame:
+    """Return the last other file of the newest names in the range of each search."""
+    name_key = ["searched_fid", "name"]
+    return (
+        rows.lazy()
+        .join(searches.lazy(), on="parent_fid")
+        .filter(pl.col("start") <= pl.col("name"), pl.col("name") < pl.col("end"))
+        .unique([*name_key, "point_id"])
+        .sort("point_id", "name")
+        .with_columns(
+            pl.col("fid").forward_fill().over(name_key),  # Compaction removes it from a tombstone.
+            end_point_id=pl.when("deleted")
+            .then("point_id")
+            .otherwise(pl.col("point_id").shift(-1).over(name_key)),
+        )
+        .filter(pl.col("fid") != pl.col("searched_fid"))
+        .filter(pl.struct(name_key).is_last_distinct())
+        .group_by("searched_fid")
+        .tail(_MAX_CANDIDATES)
+        .select(*name_key, "point_id", "fid", "end_point_id")
+        .collect()
     )
-    versions = versions.filter(pl.col("fid") != fid)
-    candidates = versions.unique("name", keep="last").top_k(_MAX_CANDIDATES, by="point_id")
-    best = max(
-        candidates.iter_rows(named=True),
-        key=lambda row: (difflib.SequenceMatcher(None, name, row["name"]).ratio(), row["point_id"]),
-        default=None,
-    )
-    if best is None:
-        return None
-    return Predecessor(best["fid"], best["end_point_id"] and best["end_point_id"] - 1)

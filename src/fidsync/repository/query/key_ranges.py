@@ -60,12 +60,30 @@ class KeyRanges:
 
 def select_fids(rows: pl.DataFrame, fids: Fids) -> pl.DataFrame:
     """Return the rows whose first column, which is sorted, is in the distinct `fids`."""
-    column = rows.to_series(0).to_numpy()
-    fids = clip_fids(fids, column)
-    starts, ends = column.searchsorted(fids, "left"), column.searchsorted(fids, "right")
+    starts, ends = _find_fids(rows.to_series(0).to_numpy(), fids)
     if (starts[1:] == ends[:-1]).all():
-        return rows.slice(int(starts[0]) if len(fids) else 0, int((ends - starts).sum()))
+        return rows.slice(int(starts[0]) if len(starts) else 0, int((ends - starts).sum()))
     return rows[pl.Series(_expand_spans(starts, ends).astype(np.uint32))]
+
+
+class IndexedRows:
+    """Unsorted rows with an index of their first column, which costs less than sorting them."""
+
+    def __init__(self, rows: pl.DataFrame) -> None:
+        self._rows = rows
+        fids = rows.to_series(0).to_numpy()
+        self._order = fids.argsort(kind="stable").astype(np.uint32)  # It merges sorted runs.
+        self._fids = fids[self._order]
+
+    def select_fids(self, fids: Fids) -> pl.DataFrame | None:
+        """Like the function `select_fids`, but the result is None if it has no row."""
+        indexes = self._order[_expand_spans(*_find_fids(self._fids, fids))]
+        return self._rows[pl.Series(indexes)] if len(indexes) else None
+
+
+def _find_fids(column: Fids, fids: Fids) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
+    fids = clip_fids(fids, column)
+    return column.searchsorted(fids, "left"), column.searchsorted(fids, "right")
 
 
 def _expand_spans(starts: NDArray[np.intp], ends: NDArray[np.intp]) -> NDArray[np.intp]:

@@ -14,7 +14,7 @@ from fidsync.repository.format.arrays import clip_fids, drop_duplicates, match_f
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import Table
 from fidsync.repository.query.cache import RunCheck
-from fidsync.repository.query.key_ranges import KeyRanges, Selection, select_fids
+from fidsync.repository.query.key_ranges import IndexedRows, KeyRanges, Selection, select_fids
 from fidsync.repository.query.run_set import Overlaps, Tier, is_small
 from fidsync.repository.query.scanner import Scanner
 from fidsync.repository.store.base import MediaError, ObjectMissingError
@@ -89,10 +89,8 @@ class _Lookup:
         for tier, item in overlaps.items():
             item = item.select_needed(self.final_ids)
             if (merged := self._merge_small_runs(tier, item)) is not None:
-                is_open = self.final_ids <= item.max_point_ids.max()
-                if (
-                    rows := select_fids(merged, drop_duplicates(self._ranges.fids[is_open]))
-                ).height:
+                fids = self._ranges.fids[self.final_ids <= item.max_point_ids.max()]
+                if (rows := merged.select_fids(drop_duplicates(fids))) is not None:
                     yield rows
                 if not tier.has_large_runs:
                     continue
@@ -111,7 +109,7 @@ class _Lookup:
             if run.history_fids and (self._includes_history or self._point_id < run.max_point_id)
         )
 
-    def _merge_small_runs(self, tier: Tier, overlaps: Overlaps) -> pl.DataFrame | None:
+    def _merge_small_runs(self, tier: Tier, overlaps: Overlaps) -> IndexedRows | None:
         """If a run is damaged, searching them singly fails only the lookups that need it."""
         if not (tier.small_runs and any(map(is_small, overlaps.runs))):
             return None

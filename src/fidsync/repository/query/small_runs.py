@@ -14,6 +14,7 @@ from fidsync.repository.format.runs import Run
 from fidsync.repository.format.sections import Section, read_sections
 from fidsync.repository.format.tables import TABLES, Table
 from fidsync.repository.query.cache import CacheMemory, RunCache, estimate_cached_bytes
+from fidsync.repository.query.key_ranges import IndexedRows
 from fidsync.repository.store.base import Store, StoreError
 
 MAX_MERGED_BYTES = 128 << 20
@@ -25,14 +26,14 @@ class SmallRunMerger:
     """Thread-safe."""
 
     def __init__(self, store: Store, memory: CacheMemory) -> None:
-        self._tables = RunCache[tuple[Sequence[Run], pl.DataFrame]](
+        self._tables = RunCache[tuple[Sequence[Run], IndexedRows]](
             memory, "small runs", lambda item: sum(map(estimate_cached_bytes, item[0]))
         )
         self._store = store
         self._locks = {name: threading.Lock() for name in TABLES}
 
-    def merge_runs(self, table: Table, runs: Sequence[Run]) -> pl.DataFrame | None:
-        """Return the rows of `runs` sorted by FID, or None if any of them is unreadable."""
+    def merge_runs(self, table: Table, runs: Sequence[Run]) -> IndexedRows | None:
+        """Return the rows of `runs`, or None if any of them is unreadable."""
         if (rows := self.get_cached_rows(runs)) is not None:
             return rows
         # All tasks of a window ask for the runs of the previous one at the same time.
@@ -41,15 +42,15 @@ class SmallRunMerger:
                 _, rows = self._tables.put(runs[0], (runs, self._read_runs(table, runs)))
         return rows
 
-    def get_cached_rows(self, runs: Sequence[Run]) -> pl.DataFrame | None:
+    def get_cached_rows(self, runs: Sequence[Run]) -> IndexedRows | None:
         item = self._tables.get(runs[0])
         return item[1] if item and item[0] == runs else None
 
-    def _read_runs(self, table: Table, runs: Sequence[Run]) -> pl.DataFrame:
+    def _read_runs(self, table: Table, runs: Sequence[Run]) -> IndexedRows:
         objects = [(run.object_key, Section(0, run.size, run.checksum)) for run in runs]
         contents = read_sections(self._store, objects)
         rows = pl.scan_parquet(contents, schema=table.schema, missing_columns="insert")
-        merged = table.conform_rows(rows.sort(table.key_columns[0]).collect().rechunk())
+        merged = table.conform_rows(rows.collect().rechunk())
         point_ids = merged["point_id"].to_numpy()
         first_id, last_id = (
             min(run.min_point_id for run in runs),
@@ -57,4 +58,4 @@ class SmallRunMerger:
         )
         if not (len(point_ids) and first_id <= point_ids.min() <= point_ids.max() <= last_id):
             raise CorruptDataError("a run has a point ID outside its range")
-        return merged
+        return IndexedRows(merged)

@@ -96,11 +96,11 @@ class View:
 
     def read_chunks(self, ranges: pl.DataFrame) -> pl.DataFrame:
         """Return the chunks that overlap one of the `RANGE_SCHEMA` rows."""
-        start = pl.col("offset").cast(pl.UInt64)
-        end = start + pl.col("length").cast(pl.UInt64)
-        ranges = _filter_rows(ranges, ranges["length"].to_numpy() > 0)
-        ranges = ranges.select("fid", start=start, end=end).sort("fid", "start")
-        fids, starts, ends = (column.to_numpy() for column in ranges)
+        fids, starts, lengths = (ranges[name].to_numpy() for name in ("fid", "offset", "length"))
+        order = np.lexsort((starts, fids))
+        order = order[lengths[order] > 0]
+        fids, starts = fids[order], starts[order].astype(np.uint64)
+        ends = starts + lengths[order].astype(np.uint64)
         # The row at offset 0 is always needed, because it can reset the file.
         distinct_fids = drop_duplicates(fids)
         file_starts = fids.searchsorted(distinct_fids)
@@ -115,6 +115,9 @@ class View:
             offsets = chunks["offset"].to_numpy().astype(np.uint64)
             chunk_ends = offsets + chunks["length"].to_numpy().astype(np.uint64)
             return _filter_rows(chunks, (starts[indexes] < chunk_ends) & (offsets < ends[indexes]))
+        start = pl.col("offset").cast(pl.UInt64)
+        end = start + pl.col("length").cast(pl.UInt64)
+        ranges = pl.DataFrame({"fid": fids, "start": starts, "end": ends})
         ranges = ranges.with_columns(pl.col("end").cum_max().over("fid"))
         chunks = chunks.with_columns(start=end - 1)  # Matches the ranges that start before its end.
         chunks = chunks.join_asof(ranges, on="start", by="fid", check_sortedness=False)
@@ -312,11 +315,11 @@ class _VersionResolver:
         reset_ids = np.maximum.reduceat(reset_ids, np.flatnonzero(starts_file))
         reset_ids = reset_ids[np.cumsum(starts_file) - 1]
         self._last_reset = fids[-1], reset_ids[-1]
-        rows = rows.with_columns(pl.Series("resets_file", reset_ids >= 0))
+        rows = _replace_resets(rows, reset_ids >= 0)
         rows = _filter_rows(rows, is_newest & (point_ids >= reset_ids))
         rows = apply_patches(rows) if self._table is CHUNKS else rows
         is_first = rows["resets_file"].to_numpy() & (rows["offset"].to_numpy() == 0)
-        return rows.with_columns(pl.Series("resets_file", is_first))
+        return _replace_resets(rows, is_first)
 
 
 def _extend_to_blocks(start: Key | None, end: Key | None) -> tuple[Key | None, Key | None]:
@@ -333,6 +336,11 @@ def _drop_tombstones(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
 def _filter_rows(rows: pl.DataFrame, mask: NDArray[np.bool_]) -> pl.DataFrame:
     # A Polars query costs 0.1 ms even on one row, which would dominate a cached lookup.
     return rows if mask.all() else rows[pl.Series(mask.nonzero()[0].astype(np.uint32))]
+
+
+def _replace_resets(rows: pl.DataFrame, values: NDArray[np.bool_]) -> pl.DataFrame:
+    column = pl.Series("resets_file", values)
+    return rows.clone().replace_column(rows.get_column_index(column.name), column)
 
 
 def _combine_frames(frames: Iterable[pl.DataFrame], row_count: int) -> Iterator[pl.DataFrame]:
