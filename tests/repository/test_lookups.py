@@ -151,6 +151,12 @@ def test_all_tiers_are_read_in_one_round_after_their_indexes(repository, monkeyp
         assert sum(bool(call.args[0]) for call in get_ranges.call_args_list) == round_count
 
 
+def test_overlapping_runs_of_the_deepest_level_use_their_filters(repository, requests):
+    live_runs = [store_run(repository, INODES, {"fid": range(i, 40_000, 4)}) for i in range(4)]
+    assert len(open_view(repository, live_runs).read_inodes(BitMap64(range(0, 40_000, 401)))) == 100
+    assert len(requests) <= 125
+
+
 @pytest.mark.parametrize("cache_bytes", [0, 3000])
 def test_indexes_and_filters_share_one_bound(repository, cache_bytes):
     scanner = Scanner(repository.store, cache_bytes)

@@ -44,13 +44,14 @@ def lookup_versions(
     lookup.may_merge = merges_small_runs and len(ranges.fids) >= MIN_MERGING_RANGE_COUNT
     overlaps = {tier: tier.find_overlaps(ranges, point_id) for tier in tiers}
     overlaps = {tier: item for tier, item in overlaps.items() if len(item.runs)}
+    dense_tiers = [tier for tier in tiers[-1:] if tier.is_disjoint]  # They have most keys.
     try:
-        yield from lookup.search_tiers(overlaps, tiers[-1:])
+        yield from lookup.search_tiers(overlaps, dense_tiers)
     except (CorruptDataError, MediaError, ObjectMissingError):
         if len(overlaps) == 1:
             raise
         for tier, item in overlaps.items():  # Newer rows may hide all those of the damaged run.
-            yield from lookup.search_tiers({tier: item}, tiers[-1:])
+            yield from lookup.search_tiers({tier: item}, dense_tiers)
     for item in overlaps.values():
         check_runs(item.select_needed(lookup.final_ids).runs.tolist())
 
@@ -77,12 +78,12 @@ class _Lookup:
         self._includes_history = includes_history
 
     def search_tiers(
-        self, overlaps: dict[Tier, Overlaps], deepest_tiers: list[Tier]
+        self, overlaps: dict[Tier, Overlaps], dense_tiers: list[Tier]
     ) -> Iterator[pl.DataFrame]:
-        return map(self._record_rows, self._read_tiers(overlaps, deepest_tiers))
+        return map(self._record_rows, self._read_tiers(overlaps, dense_tiers))
 
     def _read_tiers(
-        self, overlaps: dict[Tier, Overlaps], deepest_tiers: list[Tier]
+        self, overlaps: dict[Tier, Overlaps], dense_tiers: list[Tier]
     ) -> Iterator[pl.DataFrame]:
         spans: list[tuple[Run, slice]] = []
         sparse_keys: set[str] = set()
@@ -96,7 +97,7 @@ class _Lookup:
                     continue
             tier_spans = [s for s in item.list_spans() if merged is None or not is_small(s[0])]
             spans += tier_spans
-            if tier not in deepest_tiers:
+            if tier not in dense_tiers:
                 sparse_keys.update(run.object_key for run, _ in tier_spans)
         yield from self._read_row_groups(item for item in spans if not item[0].block_index)
         block_spans = list(self._narrow_spans(item for item in spans if item[0].block_index))

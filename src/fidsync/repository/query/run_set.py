@@ -50,6 +50,7 @@ class Tier:
         self._max_point_ids = np.array([run.max_point_id for run in runs], np.int64)
         self._first_keys = encode_row_keys([run.first_row_key for run in runs])
         self._last_keys = encode_row_keys([run.last_row_key for run in runs])
+        self.is_disjoint = bool((self._last_keys[:-1] <= self._first_keys[1:]).all())
         self.has_large_runs = not all(map(is_small, runs))
         small_runs = [run for run in runs if is_small(run)]
         fits_in_memory = sum(run.memory_bytes for run in small_runs) <= MAX_MERGED_BYTES
