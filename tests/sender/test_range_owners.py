@@ -2,6 +2,7 @@
 
 import collections
 import random
+import threading
 from types import SimpleNamespace
 from unittest import mock
 
@@ -93,10 +94,28 @@ def test_dense_lookups_of_all_senders_are_spread_evenly():
     assert len({name for name, _ in processes[: len(NAMES)]}) == len(NAMES)
 
 
-def test_owner_of_a_range_has_its_compacted_runs(monkeypatch):
+@pytest.fixture
+def peers(monkeypatch):
     monkeypatch.setattr("fidsync.receiver.peers.Client", mock.Mock())
     nodes = [SimpleNamespace(name=n, address=f"host-{n}:1", listen_address=None) for n in NAMES]
-    peers = Peers(SimpleNamespace(receivers=nodes, backup_tls=None), nodes[0])
+    return Peers(SimpleNamespace(receivers=nodes, backup_tls=None), nodes[0])
+
+
+def test_entries_of_one_range_are_spread_over_all_hosts(peers):
+    keys = [f"data/{index}.{format_range_tag(0)}merged.entries.parquet" for index in range(100)]
+    assert len(set(map(peers.select_host, keys))) == len(NAMES)
+
+
+def test_few_large_runs_are_in_transfer_at_a_time(peers):
+    resume, data = threading.Event(), bytes(8 << 20)
+    with mock.patch.object(peers, "_call_host", side_effect=lambda *_: resume.wait()) as call_host:
+        assert sum(peers.send_object(f"data/{index}.parquet", data) for index in range(30)) > 16
+        resume.set()
+        peers._threads.shutdown()
+    assert call_host.call_count == 2
+
+
+def test_owner_of_a_range_has_its_compacted_runs(peers):
     for fid, (name, _) in map_owners(create_pool()).items():
         key = generate_key(7, f"{format_range_tag(fid)}merged.inodes.parquet")
         assert is_data_key(key)

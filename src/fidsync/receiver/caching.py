@@ -1,11 +1,14 @@
 """A receiver's cache of runs: where it is, and what it serves to other hosts."""
 
+import contextlib
 import os
 from collections.abc import Callable
 from pathlib import Path
 
 from fidsync.background import start_loop
-from fidsync.config import Config
+from fidsync.config import Config, NodeConfig
+from fidsync.errors import FidsyncError
+from fidsync.protocol.receiver import ListReceivers
 from fidsync.receiver.peers import (
     AddCachedObject,
     CheckObjects,
@@ -17,9 +20,11 @@ from fidsync.receiver.peers import (
 from fidsync.repository.store.base import Store, compute_checksum
 from fidsync.repository.store.cache import CachedStore
 from fidsync.repository.store.factory import add_encryption, open_backend
+from fidsync.rpc.client import Client
 from fidsync.rpc.router import Handlers
 
 _CLEANUP_INTERVAL_SECONDS = 30.0
+_MEMBER_POLL_SECONDS = 2.0
 
 
 def get_cache_directory(config: Config) -> Path:
@@ -36,6 +41,18 @@ def open_cached_store(config: Config, peers: Peers) -> tuple[Store, CachedStore 
     name = compute_checksum(f"{config.repository} {peers.host}".encode())
     cache = CachedStore(backend, get_cache_directory(config) / name, peers)
     return add_encryption(cache), cache
+
+
+def start_member_polling(config: Config, node: NodeConfig, peers: Peers) -> None:
+    """For a background process. Its runs would otherwise pass through the main processes."""
+    client = Client(node.listen_address or node.address, config.backup_tls)
+
+    def poll_members() -> None:
+        with contextlib.suppress(FidsyncError):
+            peers.members = client.call(ListReceivers(), _MEMBER_POLL_SECONDS)
+
+    if config.repository.startswith("s3://"):
+        start_loop("member polling", poll_members, _MEMBER_POLL_SECONDS)
 
 
 def create_cache_handlers(cache: CachedStore) -> Handlers:

@@ -31,7 +31,9 @@ _FAILURE_DELAY_SECONDS = 10.0  # For which a failed receiver gets no cache reads
 _MIN_CHECKED_KEY_COUNT = 64
 _MAX_CHECKED_KEY_COUNT = 512  # By one peer: one round of requests, and about 0.5 s of its CPU.
 _MAX_TESTED_RANGE_COUNT = 1024  # Each host owns some of so many.
-_MAX_TRANSFER_COUNT = 16  # Bounds memory. The preferred host reads further objects from the store.
+# These bound memory. The preferred host reads further objects from the store.
+_MAX_TRANSFER_COUNT, _MAX_LARGE_TRANSFER_COUNT = 16, 2
+_MIN_LARGE_OBJECT_BYTES = 8 << 20
 
 
 class LeaderStatus(msgspec.Struct, frozen=True):
@@ -107,6 +109,7 @@ class Peers:
         self._retry_times = [0.0] * len(addresses)
         self._threads = ThreadPoolExecutor(64)
         self._transfer_slots = threading.Semaphore(_MAX_TRANSFER_COUNT)
+        self._large_transfer_slots = threading.Semaphore(_MAX_LARGE_TRANSFER_COUNT)
         self.select_host = functools.lru_cache(1 << 15)(self._select_host)
         self._select_owner_host = functools.lru_cache(1 << 15)(self._rank_owner_hosts)
 
@@ -155,16 +158,19 @@ class Peers:
             for item, data in zip(items, reply or [], strict=False)
         }
 
-    def send_object(self, key: str, data: Buffer) -> None:
-        host = self.select_host(key)
-        if host != self.host and self._transfer_slots.acquire(blocking=False):
+    def send_object(self, key: str, data: Buffer) -> bool:
+        if (host := self.select_host(key)) == self.host:
+            return False
+        is_large = len(data) >= _MIN_LARGE_OBJECT_BYTES
+        slots = self._large_transfer_slots if is_large else self._transfer_slots
+        if slots.acquire(blocking=False):
             request = AddCachedObject(key, memoryview(data))
             try:
                 transfer = self._threads.submit(self._call_host, host, request)
+                transfer.add_done_callback(lambda _: slots.release())
             except RuntimeError:  # The task limit. The preferred host reads from the store instead.
-                self._transfer_slots.release()
-                return
-            transfer.add_done_callback(lambda _: self._transfer_slots.release())
+                slots.release()
+        return True
 
     def discard_object(self, key: str) -> None:
         if (host := self.select_host(key)) != self.host:

@@ -36,5 +36,6 @@ def format_range_tag(first_fid: int) -> str:
 
 
 def parse_range_tag(key: str) -> int | None:
-    match = _TAG_PATTERN.search(key)
+    """The runs of `entries` have no owner. Directories can cluster in a few ranges."""
+    match = None if key.endswith(".entries.parquet") else _TAG_PATTERN.search(key)
     return int(match[1], 16) if match else None

@@ -40,7 +40,7 @@ _DISK_TIMEOUT_SECONDS = 1.0
 # The cache leaves the smaller of these to other programs.
 _MIN_FREE_FRACTION, _MIN_FREE_BYTES = 0.15, 10 << 30
 _MIN_UNUSED_SECONDS = 60.0  # A new run enters the cache before a manifest lists it.
-_MIN_UNUSED_COPY_SECONDS = 3600.0  # An idle source causes no prefetch, which would mark it as used.
+_MIN_UNUSED_COPY_SECONDS = 600.0  # An idle source causes no prefetch, which would mark it as used.
 _EVICTION_FACTOR = 1.2  # Of the minimum free space. The difference is for new runs.
 
 
@@ -50,8 +50,8 @@ class Peers(Protocol):
     def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
         """Return those of the clipped `ranges` that another host is preferred for, and has read."""
 
-    def send_object(self, key: str, data: Buffer) -> None:
-        """Add a new object to the cache of its preferred host, in the background."""
+    def send_object(self, key: str, data: Buffer) -> bool:
+        """Offer a new object to its preferred host in the background. False means this host."""
 
     def discard_object(self, key: str) -> None: ...
 
@@ -225,9 +225,9 @@ class CachedStore(Store):
             self._miss_counts[key] = 0
 
     def _distribute_object(self, key: str, data: Buffer) -> None:
-        if self._peers and _is_cached(key):
-            self._peers.send_object(key, data)
-        self.add_object(key, data)
+        is_foreign = self._peers and _is_cached(key) and self._peers.send_object(key, data)
+        if not is_foreign or len(data) <= _REQUEST_COST_BYTES:
+            self.add_object(key, data)
 
     def add_object(self, key: str, data: Buffer) -> None:
         if _is_cached(key):
