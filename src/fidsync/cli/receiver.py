@@ -14,7 +14,7 @@ from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.processes import BackgroundProcess, raise_descriptor_limit
-from fidsync.receiver.caching import open_cached_store
+from fidsync.receiver.caching import open_cached_store, start_member_polling
 from fidsync.receiver.leadership import LeaderClient
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
@@ -88,6 +88,7 @@ def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorRe
     configure_logging(node.name)
     peers = Peers(config, node)
     backoff = Backoff(1.0)
+    start_member_polling(config, node, peers)
     while True:
         with contextlib.suppress(FidsyncError):  # The receiver creates it, or reports the error.
             repository = Repository(open_cached_store(config, peers)[0])
