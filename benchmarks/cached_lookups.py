@@ -117,7 +117,7 @@ def build_repository(url, files):
 
 
 def run_worker(config, node, address, remote_read_count, started):
-    def serve_handlers(_address, tls, handlers, _create_report, _apply_state):
+    def serve_handlers(_address, tls, handlers, *_callbacks):
         def read_ranges(request):
             with remote_read_count.get_lock():
                 remote_read_count.value += 1
@@ -129,7 +129,7 @@ def run_worker(config, node, address, remote_read_count, started):
 
     reduce_thread_switch_interval()
     retain_freed_buffers()
-    serve_requests(config, node, SimpleNamespace(serve_requests=serve_handlers))
+    serve_requests(config, node, SimpleNamespace(lane=Lane.TASK, serve_requests=serve_handlers))
 
 
 class Site(contextlib.ExitStack):
@@ -215,7 +215,7 @@ class Workload:
             clients = site.pool.list_clients(Lane.TASK) if loads_base else []
             for call in [site.threads.submit(client.call, hint) for client in clients]:
                 call.result()
-            time.sleep(CUT_SECONDS * loads_base)
+            time.sleep(CUT_SECONDS)
         chunk_parts = [
             rows.sample(min(int(self._generator.choice([1, 3, 200])), len(rows)), seed=index)
             for index in range(CHUNK_TASK_COUNT)

@@ -18,6 +18,7 @@ from fidsync.repository.format.fid_ranges import get_range_index
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES
 from fidsync.repository.maintenance.levels import FIRST_SORTED_LEVEL
+from fidsync.repository.query.cache import skip_run_check
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.cache import CachedStore
 
@@ -27,6 +28,13 @@ MAX_COPIED_BYTES = 4 << 30
 _REFRESH_SECONDS = 20.0  # Between two checks of a file, which also mark it as used.
 _MAX_TRACKED_RUN_COUNT = 100_000
 _CONCURRENT_COPY_COUNT = 2  # In each lookup worker.
+
+
+def load_newest_base(repository: Repository) -> None:
+    """Load its pages and level 0 in a new worker, while the senders cut and scan."""
+    with contextlib.suppress(FidsyncError):  # The main process reports an unusable repository.
+        view = repository.create_plan_view(repository.chain.read_newest(), skip_run_check)
+        view.load_recent_runs(INODES, CHUNKS, CONTENTS)
 
 
 def select_local_runs(runs: Iterable[Run], peers: Peers) -> list[Run]:

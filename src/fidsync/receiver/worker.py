@@ -8,6 +8,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from fidsync import telemetry, tracing
+from fidsync.background import start_thread
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import CorruptDataError
 from fidsync.protocol.receiver import Lookup, ReduceTask, select_lane
@@ -15,7 +16,7 @@ from fidsync.receiver.caching import create_cache_handlers, open_cached_store
 from fidsync.receiver.combining import combine_lookups
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.peers import Peers
-from fidsync.receiver.prefetch import Prefetcher
+from fidsync.receiver.prefetch import Prefetcher, load_newest_base
 from fidsync.repository.commits.batching import BatchingChain
 from fidsync.repository.maintenance.scrub import report_damage
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
@@ -115,6 +116,8 @@ def serve_requests(
     }
     if server.cache:
         handlers.update(create_cache_handlers(server.cache))
+        if channel.lane is Lane.TASK:
+            start_thread(load_newest_base, server.repository)
     channel.serve_requests(
         node.address, config.backup_tls, handlers, server.create_report, server.apply_state
     )

@@ -27,13 +27,13 @@ from fidsync.repository.format.tables import (
     get_block_end,
     get_block_start,
 )
-from fidsync.repository.query.cache import RunCheck, skip_run_check
+from fidsync.repository.query.cache import RunCheck, estimate_cached_bytes, skip_run_check
 from fidsync.repository.query.key_ranges import KeyRanges, select_fids
 from fidsync.repository.query.lookup import lookup_versions
 from fidsync.repository.query.run_set import Tier
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter, Scanner, sort_versions
 
-_MAX_LOADED_TIERS = 2
+_MAX_LOADED_BYTES = 128 << 20  # Of one table.
 _JOINED_BATCH_ROWS = 200_000
 _MAX_OVERLAPPED_RANGE_COUNT = 10_000
 
@@ -73,9 +73,11 @@ class View:
     def load_recent_runs(self, *tables: Table) -> None:
         """Decode the small runs that any large lookup in `tables` will need."""
         for table in tables:
-            for tier in self._run_set.get_table(self._epoch, table).tiers[:_MAX_LOADED_TIERS]:
-                if tier.small_runs:
+            loaded_bytes = 0
+            for tier in self._run_set.get_table(self._epoch, table).tiers:
+                if tier.small_runs and loaded_bytes < _MAX_LOADED_BYTES:
                     self.scanner.small_runs.merge_runs(table, tier.small_runs)
+                    loaded_bytes += sum(map(estimate_cached_bytes, tier.small_runs))
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         return self.read_rows(INODES, fids)

@@ -37,6 +37,7 @@ _MAX_OBJECT_BYTES = 1 << 40
 _MISSES_BEFORE_FILL = 4  # For a larger run, which is fetched in the background.
 _CONCURRENT_FILL_COUNT = 4
 _DISK_TIMEOUT_SECONDS = 1.0
+_MIN_READAHEAD_COUNT = 4  # Of the ranges of one file.
 # The cache leaves the smaller of these to other programs.
 _MIN_FREE_FRACTION, _MIN_FREE_BYTES = 0.15, 10 << 30
 _MIN_UNUSED_SECONDS = 60.0  # A new run enters the cache before a manifest lists it.
@@ -261,6 +262,8 @@ class CachedStore(Store):
             with contextlib.suppress(OSError), open(self._get_path(key), "rb", buffering=0) as file:
                 descriptor = file.fileno()
                 size = os.fstat(descriptor).st_size
+                if len(items) >= _MIN_READAHEAD_COUNT:
+                    _start_readahead(descriptor, items)
                 for item in items:
                     if item[1] >= size:  # The file is truncated, and would prevent a new copy.
                         self._get_path(key).unlink()
@@ -286,6 +289,16 @@ class CachedStore(Store):
 
     def _get_path(self, key: str) -> Path:
         return self._directory / validate_key(key).replace("/", "+")
+
+
+def _start_readahead(descriptor: int, ranges: list[ObjectRange]) -> None:
+    """If the page cache lacks the last range, make the disk read all of them concurrently."""
+    with contextlib.suppress(OSError):  # Some file systems lack `RWF_NOWAIT`.
+        try:
+            os.preadv(descriptor, [bytearray(1)], ranges[-1][1], os.RWF_NOWAIT)
+        except BlockingIOError:
+            for _, offset, length in ranges:
+                os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
 
 
 def _is_cached(key: str) -> bool:
