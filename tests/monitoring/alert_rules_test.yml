@@ -1,4 +1,4 @@
-rule_files: [../../deploy/prometheus/fidsync.rules.yml]
+rule_files: [../../src/fidsync/deployment/prometheus/fidsync.rules.yml]
 tests:
   - name: the backup site alerts when the primary is silent
     interval: 1m

@@ -7,7 +7,7 @@ import pytest
 
 from fidsync.monitoring.model import AlertName
 
-RULES_PATH = Path(__file__).parents[2] / "deploy/prometheus/fidsync.rules.yml"
+RULES_PATH = Path(__file__).parents[2] / "src/fidsync/deployment/prometheus/fidsync.rules.yml"
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
