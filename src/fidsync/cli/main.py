@@ -19,6 +19,7 @@ COMMANDS = {
         "demo": "Replicate a simulated file system, destroy it and restore it.",
         "init": "Write a commented configuration and the certificates of both sites.",
         "check": "Test the configuration, certificates, connectivity and repository.",
+        "finalize-upgrade": "End a rolling upgrade, and use what the new release has added.",
     },
     "Nodes": {
         "sender": "Run a sender at the primary site.",

@@ -14,6 +14,7 @@ from fidsync.changelog.fid import default_to_empty
 from fidsync.protocol.results import BaseReads, TaskResult, WindowId
 from fidsync.repository.commits.backfill import BackfillBatch
 from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.finalization import get_finalized_version
 from fidsync.repository.format.manifest import Manifest, WindowStats
 from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
@@ -58,6 +59,7 @@ class ReplicationState(msgspec.Struct, frozen=True, kw_only=True):
     job_file_count: int
     job_bytes: int
     clearable_indexes: dict[str, int]  # No change up to these is pending.
+    finalized_version: int = 0  # What later protocol versions add must not be used.
 
 
 class Predecessor(msgspec.Struct, frozen=True):
@@ -391,6 +393,7 @@ def select_lane(request_type: type) -> Lane:
 def summarize_manifest(manifest: Manifest) -> ReplicationState:
     position, point, pending = manifest.position, manifest.newest_point, manifest.pending.files
     return ReplicationState(
+        finalized_version=get_finalized_version(manifest),
         repository_id=manifest.repository_id,
         sequence=manifest.sequence,
         clock_ns=manifest.clock_ns,

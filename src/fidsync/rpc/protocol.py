@@ -25,11 +25,9 @@ import msgspec
 from fidsync.config import TlsConfig
 from fidsync.encoding import decode_msgpack, encode_msgpack
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError, UnreachableError
+from fidsync.rpc.versions import PROTOCOL_VERSIONS, VERSIONS_BY_NAME, get_min_peer_version
 
 logger = logging.getLogger(__name__)
-
-# Decoders ignore unknown fields, so any change of a message requires a new version.
-PROTOCOL_NAME = "fidsync/6"
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 INACTIVITY_TIMEOUT_SECONDS = 4.0
@@ -66,6 +64,10 @@ class Request(msgspec.Struct, Generic[ReplyT], tag=True):
         """Requests with the same key go to the same process, while that is healthy."""
         return None
 
+    def get_protocol_version(self) -> int:
+        """Return the version that its server needs. An older one would ignore unknown fields."""
+        return 0
+
 
 class CrossSiteRequest(Request[ReplyT]):
     """A request that the backup site may make too. It must not modify files, logs or controls."""
@@ -76,7 +78,12 @@ class BackupSiteRequest(Request[ReplyT]):
 
 
 class Ping(CrossSiteRequest[None]):
-    """Answered by every server."""
+    """Answered by every server that has `protocol_version`."""
+
+    protocol_version: int = 0
+
+    def get_protocol_version(self) -> int:
+        return self.protocol_version
 
 
 class Failure(msgspec.Struct):
@@ -198,11 +205,19 @@ def get_common_name(site: str) -> str:
     return f"fidsync {site} site"
 
 
-def require_protocol_version(connection: ssl.SSLSocket | ssl.SSLObject, peer_name: str) -> None:
-    if connection.selected_alpn_protocol() != PROTOCOL_NAME:
+def require_protocol_version(
+    connection: ssl.SSLSocket | ssl.SSLObject, peer_name: str, min_version: int = 0
+) -> None:
+    version = VERSIONS_BY_NAME.get(connection.selected_alpn_protocol() or "")
+    if version is None:
         raise ProtocolVersionError(
-            f"{peer_name} does not support protocol {PROTOCOL_NAME}; "
-            "install the same release of fidsync on every host"
+            f"{peer_name} does not support protocol {' or '.join(map(str, PROTOCOL_VERSIONS))}; "
+            "install the same release of fidsync on every host, or two consecutive ones"
+        )
+    if version < (required_version := max(min_version, get_min_peer_version())):
+        raise ProtocolVersionError(
+            f"{peer_name} has protocol version {version}, but version {required_version} is "
+            "required; upgrade fidsync on that host"
         )
 
 
@@ -252,7 +267,7 @@ def _load_tls_context(tls: TlsConfig, is_server: bool) -> ssl.SSLContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False  # Certificates identify a site, not a host.
     context.verify_mode = ssl.CERT_REQUIRED
-    context.set_alpn_protocols([PROTOCOL_NAME])
+    context.set_alpn_protocols(list(VERSIONS_BY_NAME))
     if is_server:
         context.sni_callback = select_context  # Also called without a server name.
         context.num_tickets = 0  # A resumed session skips the check of the certificate.

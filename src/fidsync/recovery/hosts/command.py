@@ -25,7 +25,7 @@ from fidsync.recovery.progress import ReportWarning
 from fidsync.recovery.workers import TASKS_PER_WORKER, WorkerPool
 from fidsync.repository.store.base import compute_checksum
 from fidsync.repository.store.redundancy import LOSS_ERRORS
-from fidsync.rpc.protocol import PROTOCOL_NAME
+from fidsync.rpc.versions import PROTOCOL_VERSIONS
 from fidsync.source_errors import SnapshotMissingError
 from fidsync.watchdog import request_restart
 
@@ -46,7 +46,7 @@ class _Outcome(msgspec.Struct):
 
 def digest_command(*arguments: object) -> str:
     """Hosts share their work only if this is equal."""
-    return compute_checksum(ascii([PROTOCOL_NAME, *arguments]).encode())
+    return compute_checksum(ascii([PROTOCOL_VERSIONS[-1], *arguments]).encode())
 
 
 @dataclasses.dataclass(frozen=True, kw_only=True)

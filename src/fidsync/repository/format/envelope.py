@@ -7,6 +7,7 @@ from fidsync.encoding import decode_json, encode_json
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.catalog import PATCHES_FEATURE
 from fidsync.repository.format.fid_sets import FidSetReader, FidSetWriter, LostFids
+from fidsync.repository.format.finalization import VERSIONS_BY_FEATURE
 from fidsync.repository.format.manifest import (
     FORMAT_VERSION,
     Manifest,
@@ -21,7 +22,7 @@ from fidsync.repository.store.base import (
 )
 from fidsync.repository.store.redundancy import COPY_PREFIX
 
-SUPPORTED_FEATURES = frozenset([PATCHES_FEATURE])
+SUPPORTED_FEATURES = frozenset([PATCHES_FEATURE, *VERSIONS_BY_FEATURE])
 
 
 class _Envelope(msgspec.Struct, forbid_unknown_fields=True):
