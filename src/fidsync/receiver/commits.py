@@ -27,6 +27,7 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.retention.locks import get_lock_end
 from fidsync.repository.store.base import ObjectMissingError, verify_checksum
 from fidsync.repository.store.redundancy import get_copy_key, require_redundant
+from fidsync.rpc.versions import refuse_older_peers
 
 _CONCURRENT_READ_COUNT = 16
 _MAX_HOLD_COUNT = 1000
@@ -34,7 +35,9 @@ _MAX_HOLD_COUNT = 1000
 
 def _confirm_state(repository: Repository, manifest: Manifest) -> ReplicationState:
     """Senders clear logs up to the reply, so the loss of the newest manifest must not undo it."""
-    return summarize_manifest(repository.chain.confirm_publications(manifest))
+    state = summarize_manifest(repository.chain.confirm_publications(manifest))
+    refuse_older_peers(state.finalized_version)
+    return state
 
 
 def read_state(repository: Repository, request: messages.GetManifest) -> ReplicationState:

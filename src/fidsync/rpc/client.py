@@ -102,8 +102,11 @@ class Client:
         with telemetry.measure("call", type(request).__name__, self.address):
             connection = self._acquire_connection()
             with self._use_connection(connection):
+                tls_connection = cast(ssl.SSLSocket, connection)
+                min_version = request.get_protocol_version()
+                require_protocol_version(tls_connection, self.address, min_version)
                 if isinstance(request, BackupSiteRequest):
-                    self._require_backup_site(cast(ssl.SSLSocket, connection))
+                    self._require_backup_site(tls_connection)
                 frame = FrameKind.MESSAGE, body
                 if self._compresses_messages:
                     history = self._histories.setdefault(connection, MessageHistory())
@@ -148,7 +151,6 @@ class Client:
             raise UnreachableError(f"cannot connect to {self.address}: {error}") from error
         with self._use_connection(connection, "cannot connect to"):
             connection.do_handshake()
-            require_protocol_version(connection, self.address)
         return connection
 
     def _connect_socket(self) -> socket.socket:

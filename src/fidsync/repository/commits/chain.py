@@ -50,7 +50,7 @@ REPAIR_COMMAND = "fidsync verify --repair"
 _CACHED_MANIFEST_COUNT = 8
 _COPY_POLL_SECONDS = 0.02
 _OBJECT_FIELDS = ("inline_runs", "run_pages", "point_pages", "fid_sets")
-_PROTECTION_FIELDS = ("promoted", "failback_count", "holds", "hold_locks")
+_PROTECTION_FIELDS = ("promoted", "failback_count", "holds", "hold_locks", "required_features")
 _REPLICATION_FIELDS = ("position", "pending", "last_point", "backfill")
 
 T = TypeVar("T")
