@@ -30,6 +30,7 @@ from fidsync.rpc.protocol import (
     send_frame,
 )
 from fidsync.rpc.server import Server
+from fidsync.rpc.versions import PROTOCOL_VERSIONS
 from tests.support.threads import fail_thread_starts
 from tests.support.waiting import wait_until
 
@@ -287,3 +288,13 @@ def test_large_request_survives_slow_link(create_cluster):
     key = "data/000000001000/slow.pack"
     client.call(PutObject(key, compute_checksum(data), memoryview(data)))
     assert open_store(config.repository).get(key) == data
+
+
+def test_request_is_not_sent_to_a_server_without_its_version(tls):
+    requests = []
+    with closing(Server("127.0.0.1:0", tls, {Ping: requests.append})) as server:
+        client = create_client(server.port, tls)
+        client.call(Ping(PROTOCOL_VERSIONS[-1]))
+        with pytest.raises(ProtocolVersionError, match=f"{PROTOCOL_VERSIONS.stop} is required"):
+            client.call(Ping(PROTOCOL_VERSIONS.stop))
+    assert requests == [Ping(PROTOCOL_VERSIONS[-1])]
