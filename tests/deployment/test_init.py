@@ -1,10 +1,13 @@
 import re
+import shlex
 import stat
 from pathlib import Path
 
 import msgspec
 import pytest
+import typer.main
 
+from fidsync.cli.main import create_app
 from fidsync.config import Section, load_config
 from fidsync.deployment.template import render_config
 from tests.support.cli import run_fidsync
@@ -21,6 +24,30 @@ def test_init_writes_private_keys_and_never_overwrites_them(tmp_path):
     (tmp_path / "etc/fidsync.toml").unlink()
     assert "tls exists" in run_fidsync("init", tmp_path / "etc", expected_exit_code=2).stderr
     assert key_path.read_bytes() == key
+
+
+def test_init_writes_units_with_valid_commands(tmp_path):
+    run_fidsync("init", tmp_path)
+    command_names = set()
+    for path in (tmp_path / "systemd").iterdir():
+        [line] = re.findall(r"^Exec\w+=/opt/fidsync/bin/fidsync (.*)", path.read_text(), re.M)
+        name, *arguments = shlex.split(line)
+        typer.main.get_command(create_app([name])).commands[name].make_context(name, arguments)
+        command_names.add(name)
+    assert command_names == {"agent", "detach", "mirror", "receiver", "sender"}
+
+
+def test_units_only_replaces_no_configuration(tmp_path):
+    def read_files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    run_fidsync("init", tmp_path, "--encrypt")
+    expected = read_files()
+    assert b"FidsyncPointStale" in expected[tmp_path / "prometheus/fidsync.rules.yml"]
+    (tmp_path / "prometheus/fidsync.rules.yml").write_text("of an earlier release")
+    run_fidsync("init", tmp_path, "--units-only", "--encrypt", expected_exit_code=2)
+    run_fidsync("init", tmp_path, "--units-only")
+    assert read_files() == expected
 
 
 @pytest.mark.parametrize("source_type", ["lustre", "simulator"])

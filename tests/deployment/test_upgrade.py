@@ -80,7 +80,7 @@ def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path)
         cluster.run("verify", "--against-source", env=select_release(release))
 
     with run_load(cluster):
-        run_block("Rolling upgrade", 0, THIS_RELEASE)
+        run_block("Rolling upgrade", 0, next_release)
         switch_hosts(names[:-1], next_release)
         run_block("Rolling upgrade", 1, next_release)
         output = run_block("Rolling upgrade", 2, next_release, expected_exit_code=3)

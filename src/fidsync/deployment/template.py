@@ -1,8 +1,9 @@
-"""The commented configuration that `fidsync init` writes."""
+"""The commented configuration, the systemd units and the alert rules that `fidsync init` writes."""
 
 import json
 import uuid
 from importlib import resources
+from pathlib import Path
 from string import Template
 from typing import Literal
 
@@ -36,6 +37,16 @@ def render_config(source_type: SourceType, repository: str, is_encrypted: bool =
         interval=render_keys(_LUSTRE_INTERVAL),
         timeouts=render_keys(_LUSTRE_TIMEOUTS),
     )
+
+
+def write_service_files(directory: Path) -> list[Path]:
+    """Write the systemd units and the Prometheus rules, and return their two directories."""
+    output_directories = [directory / "systemd", directory / "prometheus"]
+    for output_directory in output_directories:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        for file in (resources.files(__package__) / output_directory.name).iterdir():
+            (output_directory / file.name).write_bytes(file.read_bytes())
+    return output_directories
 
 
 def _load_template(name: str) -> Template:
