@@ -134,6 +134,8 @@ def test_outage_and_accidental_deletion(create_cluster, runbook, tmp_path):
     assert "lagging" in runbook.run_next_block("Link outage", expected_exit_code=3).read_text()
     cluster.set_link(is_up=True)
     runbook.run_next_block("Link outage")
+    runbook.run_next_block("Bandwidth schedule")
+    assert runbook.run_next_block("Bandwidth schedule").read_text().count("Sat,Sun") == 1
 
     cluster.set_link(is_up=False)
     with SimulatorClient(cluster.config) as client:

@@ -2,6 +2,7 @@
 
 import random
 import re
+import time
 
 import pytest
 
@@ -11,6 +12,7 @@ from fidsync.source.factory import open_source
 from tests.support.waiting import wait_until
 
 BACKLOG_CAP = 100
+DAY_NAMES = ("Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun")
 
 
 @pytest.fixture(scope="module")
@@ -46,6 +48,27 @@ def test_bandwidth_limit_can_be_lifted_during_window(cluster, client):
     assert "no recovery point" in cluster.run("sync", "--timeout", 2, expected_exit_code=1).stderr
     cluster.run("limit", "off")
     cluster.run("sync", "--timeout", 60)
+
+
+def test_scheduled_limit_applies_only_during_its_period(cluster, client):
+    today, other_day = (DAY_NAMES[(time.gmtime().tm_wday + days) % 7] for days in (0, 3))
+    assert (
+        "is off" in cluster.run("limit", "1kbit", "--during", f"{other_day} 0:00-24:00 UTC").stdout
+    )
+    client.write_file("/unlimited", random.Random(2).randbytes(1 << 20))
+    cluster.run("sync", "--timeout", 60)
+
+    period = f"{today}-{other_day} 00:00-24:00 UTC"
+    cluster.run("limit", "2kbit", "--during", period)
+    assert "is 0.002 Mbit/s" in cluster.run("limit", "off").stdout
+    assert cluster.get_status()["max_bytes_per_second"] == 250
+    client.write_file("/scheduled", random.Random(3).randbytes(1 << 20))
+    assert "no recovery point" in cluster.run("sync", "--timeout", 2, expected_exit_code=1).stderr
+    cluster.run("limit", "off", "--during", period)
+    cluster.run("sync", "--timeout", 60)
+    assert (
+        "no limit" in cluster.run("limit", "off", "--during", period, expected_exit_code=2).stderr
+    )
 
 
 def test_unreadable_file_prevents_complete_points_until_excluded(cluster, client, tmp_path):

@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 from pyroaring import BitMap64
 
+from fidsync.control.schedule import WeeklyPeriod
 from fidsync.repository.format.position import Walk
 from fidsync.shards import ShardVector
 from fidsync.source.interface import Source
@@ -63,12 +64,19 @@ class Controls(msgspec.Struct, frozen=True, kw_only=True):
     """What the operator has requested."""
 
     is_paused: bool = False
-    max_bytes_per_second: float | None = None
+    max_bytes_per_second: float | None = None  # At all times.
+    scheduled_limits: dict[WeeklyPeriod, float] = {}  # In bytes per second.
     excluded_fids: BitMap64 = msgspec.field(default_factory=BitMap64)
     exclusion_instance_ids: dict[int, str] = {}  # By FID, from when it was excluded.
     resync_requests: dict[str, int] = {}  # Request ID to the FID of a subtree root.
     # Replication may continue although the repository lacks this publication.
     abandoned_point_id: int | None = None
+
+    def get_limit(self, unix_seconds: float) -> float | None:
+        """Return the lowest bandwidth limit that applies at that time, in bytes per second."""
+        schedule = self.scheduled_limits
+        limits = [schedule[period] for period in schedule if period.contains_time(unix_seconds)]
+        return min(filter(None, [self.max_bytes_per_second, *limits]), default=None)
 
 
 def compute_instance_id(source: Source, boot_ids: Iterable[str]) -> str:
