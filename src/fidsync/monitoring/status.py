@@ -63,7 +63,9 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         sync_progress=estimate_progress(observation, bool(config.paths.exclude)),
         max_point_age_seconds=config.monitoring.max_point_age_seconds,
         backlog_cap_records=cap,
-        max_bytes_per_second=source.controls.max_bytes_per_second if source else None,
+        max_bytes_per_second=source.controls.get_limit(observation.time_ns / 1e9)
+        if source
+        else None,
         shards=shards,
         nodes=observation.nodes,
         recent_points=backup.recent_points if backup else [],

@@ -289,7 +289,7 @@ class Sender:
                 self._controls_error = f"{self._node.name} cannot read the controls: {error}"
                 raise
             self._is_paused, self._controls_error = controls.is_paused, None
-            limit = controls.max_bytes_per_second
+            limit = controls.get_limit(time.time())
             self._uplink.queue.max_bytes_per_second = limit and limit / len(self._config.senders)
 
     def _check_coordinator(self) -> None:
