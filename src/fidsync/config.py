@@ -194,6 +194,9 @@ class RetentionConfig(Section, frozen=True):
     keep_all_seconds: SecondsOrZero = 3600.0
     keep_hourly_seconds: SecondsOrZero = 2 * 86400.0
     keep_daily_seconds: SecondsOrZero = 30 * 86400.0
+    # UNSET counts as 0, and is not stored. Release 0.3 takes unknown keys in a manifest for damage.
+    keep_monthly_seconds: SecondsOrZero | msgspec.UnsetType = msgspec.UNSET
+    keep_yearly_seconds: SecondsOrZero | msgspec.UnsetType = msgspec.UNSET
 
 
 class ScrubConfig(Section, frozen=True):

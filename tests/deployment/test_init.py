@@ -53,6 +53,7 @@ def test_units_only_replaces_no_configuration(tmp_path):
 @pytest.mark.parametrize("source_type", ["lustre", "simulator"])
 def test_commented_values_are_the_defaults(tmp_path, source_type):
     text = render_config(source_type, "repository")
+    text = re.sub(r"# keep_(monthly|yearly)_seconds.*", "", text)  # They have no default.
     pattern = r"^# (?!listen_address|webhook_url|key_file|directory|repository_quota)(?=\w+ = )"
     uncommented_text, key_count = re.subn(pattern, "", text, flags=re.MULTILINE)
     (tmp_path / "commented").write_text(text)

@@ -4,7 +4,6 @@ import threading
 from typing import Annotated
 
 import typer
-from msgspec.structs import replace
 
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_table
@@ -13,7 +12,7 @@ from fidsync.recovery.points.times import format_time
 from fidsync.repository.maintenance.runner import Maintenance
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
-from fidsync.repository.retention.policy import prune_points
+from fidsync.repository.retention.policy import prune_points, record_retention
 
 
 def run_command(
@@ -49,7 +48,7 @@ def run_command(
         if not is_confirmed:
             _confirm_shorter_retention(repository, config.retention, expired_ids)
         if save_retention:
-            repository.chain.commit(lambda base: replace(base, retention=config.retention))
+            repository.chain.commit(lambda base: record_retention(base, config.retention))
         expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
         points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
     deleted_count = 0

@@ -4,16 +4,19 @@ A point's age is its distance from the last point on the repository clock, less 
 publication. So no wall clock can expire history, and neither can an outage.
 """
 
+import itertools
 import math
+import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 
+from msgspec import UNSET
 from msgspec.structs import asdict, replace
 from pyroaring import BitMap64
 
 from fidsync.config import RetentionConfig
 from fidsync.repository.commits.chain import MAX_CLOCK_LEAD_NS
 from fidsync.repository.commits.epochs import list_used_epochs
-from fidsync.repository.format.catalog import get_point_ids
+from fidsync.repository.format.catalog import get_point_ids, require_patches_feature
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.holds import list_held_ids
@@ -43,6 +46,10 @@ def select_expired_points(
     last_ids = {point.point_id for point in points[-1:]}
     last_ids |= select_younger(_list_period_ends(points, HOUR_NS), retention.keep_hourly_seconds)
     last_ids |= select_younger(_list_period_ends(points, DAY_NS), retention.keep_daily_seconds)
+    if seconds := retention.keep_monthly_seconds:
+        last_ids |= select_younger(_list_calendar_ends(points, "%Y-%m"), seconds)
+    if seconds := retention.keep_yearly_seconds:
+        last_ids |= select_younger(_list_calendar_ends(points, "%Y"), seconds)
     kept_ids = {*last_ids, *held_ids, *select_younger(points, retention.keep_all_seconds)}
     complete_id = None
     for point in points:
@@ -58,8 +65,17 @@ def extend_retention(
     """Return the longer value of each setting, so that a typing error deletes no history."""
     old_values = asdict(recorded or configured)
     return RetentionConfig(
-        **{key: max(value, old_values[key]) for key, value in asdict(configured).items()}
+        **{
+            key: max(old_values[key], value, key=lambda seconds: seconds or 0)
+            for key, value in asdict(configured).items()
+        }
     )
+
+
+def record_retention(manifest: Manifest, retention: RetentionConfig) -> Manifest:
+    if {retention.keep_monthly_seconds, retention.keep_yearly_seconds} != {UNSET}:
+        manifest = require_patches_feature(manifest)
+    return replace(manifest, retention=retention)
 
 
 def describe_shorter_retention(
@@ -68,9 +84,9 @@ def describe_shorter_retention(
     """Return a message that names the settings which receivers ignore, if there are any."""
     applied = asdict(extend_retention(recorded, configured))
     differences = [
-        f"{key} is {value:,.12g}, but the repository keeps {applied[key]:,.12g}"
+        f"{key} is {value or 0:,.12g}, but the repository keeps {applied[key]:,.12g}"
         for key, value in asdict(configured).items()
-        if value < applied[key]
+        if (value or 0) < (applied[key] or 0)
     ]
     if not differences:
         return None
@@ -198,6 +214,18 @@ def _list_period_ends(points: Sequence[Point], period_ns: int) -> list[Point]:
         if point.cut_time_ns != point.first_cut_time_ns and periods[index] < periods[index + 1]
     )
     return [*_select_last_points(points, period_ns), *refreshed]
+
+
+def _list_calendar_ends(points: Sequence[Point], period_format: str) -> list[Point]:
+    """Return each point that was the newest at the end of a month or year in UTC.
+
+    Only its successor is compared with it, so a later jump of the clock cannot displace a point.
+    """
+
+    def format_period(point: Point) -> str:
+        return time.strftime(period_format, time.gmtime(point.first_cut_time_ns // 10**9))
+
+    return [list(group)[-1] for _, group in itertools.groupby(points, format_period)]
 
 
 def _select_last_points(points: Iterable[Point], period_ns: int) -> Iterable[Point]:
