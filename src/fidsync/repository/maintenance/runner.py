@@ -13,7 +13,6 @@ from collections import Counter
 from collections.abc import Callable, Set
 
 import polars as pl
-from msgspec.structs import replace
 
 from fidsync import telemetry
 from fidsync.background import ErrorSet, start_loop
@@ -55,6 +54,7 @@ from fidsync.repository.retention.policy import (
     describe_shorter_retention,
     extend_retention,
     prune_points,
+    record_retention,
 )
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
@@ -228,7 +228,7 @@ class Maintenance:
         chain = self._repository.chain
         if not self._has_recorded_retention:
             chain.commit(
-                lambda base: replace(base, retention=extend_retention(base.retention, configured))
+                lambda base: record_retention(base, extend_retention(base.retention, configured))
             )
             self._has_recorded_retention = True
         return chain.read_newest().retention or configured
