@@ -208,6 +208,7 @@ class MonitoringConfig(Section, frozen=True):
     poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
     webhook_url: Annotated[str, msgspec.Meta(pattern="^https?://")] | None = None
     repository_quota_bytes: Count | None = None  # Only for the alert. Nothing enforces it.
+    max_mirror_age_seconds: Seconds = 900.0
 
     def __post_init__(self) -> None:
         if re.match(r"https?://[^/?#]*@", self.webhook_url or ""):

@@ -76,6 +76,9 @@ def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path)
             cluster.run("sync", "--timeout", 60)
             assert not has_new_field(repository_directory)
 
+    def update_mirror(release):
+        cluster.run("mirror", "--once", tmp_path / "mirror", env=select_release(release))
+
     def verify_backup(release):
         cluster.run("verify", "--against-source", env=select_release(release))
 
@@ -83,9 +86,12 @@ def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path)
         run_block("Rolling upgrade", 0, next_release)
         switch_hosts(names[:-1], next_release)
         run_block("Rolling upgrade", 1, next_release)
+        update_mirror(THIS_RELEASE)
         output = run_block("Rolling upgrade", 2, next_release, expected_exit_code=3)
         assert [name for name in names if name in output] == ["sender1"]
+        assert "start the mirror" in output
         switch_hosts(names[-1:], next_release)
+        update_mirror(next_release)
         cluster.run("finalize-upgrade", "--dry-run", env=select_release(next_release))
         assert (
             "Aborted"
@@ -99,9 +105,12 @@ def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path)
 
         switch_hosts(names, THIS_RELEASE)
         run_block("Rolling back an upgrade", 0, THIS_RELEASE)
+        update_mirror(THIS_RELEASE)
         verify_backup(THIS_RELEASE)
 
         switch_hosts(reversed(names), next_release)
+        run_block("Rolling upgrade", 2, next_release, expected_exit_code=3)
+        update_mirror(next_release)
         assert f"{NEXT_VERSION} is finalized" in run_block("Rolling upgrade", 2, next_release)
         wait_until(lambda: has_new_field(repository_directory))
         assert "upgrade fidsync" in cluster.run("points", expected_exit_code=1).stderr
@@ -115,8 +124,8 @@ def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path)
         restart_node(cluster, "sender0", next_release)
 
     verify_backup(next_release)
-    cluster.run("restore", tmp_path / "restored", env=select_release(next_release))
-    assert_restored_tree_equal(tmp_path / "restored", read_source_tree(cluster.config))
+    update_mirror(next_release)
+    assert_restored_tree_equal(tmp_path / "mirror", read_source_tree(cluster.config))
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="requires root")

@@ -15,15 +15,13 @@ from fidsync.rpc.versions import PROTOCOL_VERSIONS
 
 def run_command(
     config_path: ConfigOption,
-    dry_run: Annotated[
-        bool, typer.Option("--dry-run", help="Only list the nodes that prevent it.")
-    ] = False,
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only list what prevents it.")] = False,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask to confirm.")] = False,
 ) -> None:
     """Let the nodes use the messages and repository features that this release has added.
 
     Run it at the backup site. Earlier releases then refuse the repository, so it cannot be undone.
-    It changes nothing, and the exit code is 3, if a node is unreachable or not upgraded.
+    It changes nothing, and the exit code is 3, unless all nodes and mirrors are upgraded.
     """
     config = load_config(config_path)
     repository = Repository.open(config.repository)
@@ -34,7 +32,7 @@ def run_command(
         if not (dry_run or is_confirmed):  # Before the test, which a long wait would outdate.
             question = "No host can return to an earlier release afterwards. Finalize?"
             typer.confirm(question, abort=True, err=True)
-        if obstacles := find_obstacles(config):
+        if obstacles := find_obstacles(config, repository):
             print_table(["NAME", "OBSTACLE"], obstacles.items())
             print_line(f"The repository stays at protocol version {old_version}.")
             raise typer.Exit(ExitCode.PROBLEM_FOUND)

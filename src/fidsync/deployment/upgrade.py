@@ -5,6 +5,7 @@ from contextlib import closing
 
 from fidsync.config import Config
 from fidsync.errors import FidsyncError
+from fidsync.recovery.mirror.record import read_records
 from fidsync.repository.format.finalization import finalize_newest_version
 from fidsync.repository.repository import Repository
 from fidsync.rpc.client import Client
@@ -15,9 +16,17 @@ _CONCURRENT_CALL_COUNT = 64
 _DEADLINE_SECONDS = 30.0
 
 
-def find_obstacles(config: Config) -> dict[str, str]:
-    """Return the reason for each node that is not known to have the newest protocol version."""
+def find_obstacles(config: Config, repository: Repository) -> dict[str, str]:
+    """Return the reason for each node or mirror that may lack the newest protocol version."""
+    return _probe_nodes(config) | {
+        label: f"has not run with protocol version {PROTOCOL_VERSIONS[-1]}; upgrade and start "
+        "the mirror, or release this hold"
+        for label, record in read_records(repository.store, repository.read_manifest()).items()
+        if record.protocol_version < PROTOCOL_VERSIONS[-1]
+    }
 
+
+def _probe_nodes(config: Config) -> dict[str, str]:
     def probe_node(address: str) -> str | None:
         with closing(Client(address, config.primary_tls)) as client:
             try:

@@ -55,6 +55,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: A certificate expires within 30 days.}
 
+      - alert: FidsyncMirrorStale
+        expr: max by (job) (fidsync_alert{name="mirror_stale"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: A standby mirror is too old or equals no point. `fidsync status` names it.}
+
       - alert: FidsyncRepositoryFilling
         expr: max by (job) (fidsync_alert{name="repository_filling"}) == 1
         labels: {severity: warning}

@@ -62,6 +62,7 @@ from fidsync.recovery.mirror.index import (
     read_mirror_state,
 )
 from fidsync.recovery.mirror.inspection import Inspector
+from fidsync.recovery.mirror.record import RecordWriter
 from fidsync.recovery.mirror.release import (
     accept_unmodified_tree,
     end_outdated_release,
@@ -135,6 +136,7 @@ class Mirror:
         self._pool = pool
         self._warn = warn
         self._inspector = Inspector(repository, destination.path, index)
+        self._record_writer = RecordWriter(repository, warn)
         self._retries_lost_files = state.omitted_count + state.rejected_count > 0
         self._retries_rejections = True  # Only in the first update, because they rarely end.
         self._next_read_time = 0.0  # After a failed read of a plan's data. On the monotonic clock.
@@ -160,10 +162,11 @@ class Mirror:
 
     def inspect_tree(self) -> Differences:
         """Search a part of the tree for the changes of other programs, between two updates."""
-        state = self._state
-        if state.was_released or not state.base or not _has_applied_base(state):
-            return Differences()
-        return self._inspector.run_step(state)
+        state, found = self._state, Differences()
+        if not state.was_released and state.base and _has_applied_base(state):
+            found = self._inspector.run_step(state)
+        self._record_state()
+        return found
 
     def update_tree(self, report_progress: ReportProgress = ignore_progress) -> Report:
         """Finish an interrupted update, if there is one, and update to the newest point."""
@@ -172,7 +175,12 @@ class Mirror:
             raise DestinationError(f"{path} names another directory than when the mirror started")
         with self._repository.pin_manifest() as manifest:
             update = functools.partial(self._update_from_manifest, report_progress=report_progress)
-            return call_despite_losses(self._repository.catalog, manifest, update)
+            report = call_despite_losses(self._repository.catalog, manifest, update)
+        self._record_state()
+        return report
+
+    def _record_state(self) -> None:
+        self._record_writer.record_state(self._state, _equals_base(self._state))
 
     def _update_from_manifest(self, manifest: Manifest, report_progress: ReportProgress) -> Report:
         self._index.connection.rollback()  # An earlier call may have failed.
@@ -390,6 +398,7 @@ class Mirror:
         root = tree.resolve_path(state.path).get_inode()
         self._hold_point(tree, state.hold_label)
         release_point(self._repository, state.hold_label + _TARGET_LABEL_SUFFIX, self._warn)
+        self._record_state()
         has_work = "SELECT 1 FROM pending UNION ALL SELECT 1 FROM removed LIMIT 1"
         if state.listing or index.connection.execute(has_work).fetchall():
             restrict_access(descriptor, root)
@@ -560,9 +569,16 @@ def read_mirror_status(index_path: Path) -> MirrorStatus:
     base_id = state.base.point_id if state.base else None
     target_id = state.target.point_id if state.target else None
     counts = state.omitted_count, state.rejected_count
-    is_modified = state.is_modified and not state.was_released  # Jobs may write to a released one.
-    is_equal = _has_applied_base(state) and not is_modified
-    return MirrorStatus(base_id if is_equal else None, base_id, target_id, *counts, is_modified)
+    point_id = base_id if _equals_base(state) else None
+    return MirrorStatus(point_id, base_id, target_id, *counts, _is_modified(state))
+
+
+def _equals_base(state: DestinationState) -> bool:
+    return _has_applied_base(state) and not _is_modified(state)
+
+
+def _is_modified(state: DestinationState) -> bool:
+    return state.is_modified and not state.was_released  # Jobs may write to a released one.
 
 
 def _has_applied_base(state: DestinationState) -> bool:
