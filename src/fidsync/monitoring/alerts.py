@@ -10,6 +10,7 @@ from fidsync.control.progress import describe_rollback
 from fidsync.errors import FidsyncError, UnrestorableError
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.capacity import estimate_seconds_left
+from fidsync.monitoring.mirrors import check_mirrors
 from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
 from fidsync.monitoring.observer import Observation, SourceObservation
 from fidsync.text import escape_text
@@ -53,6 +54,11 @@ def list_alerts(
         *_check_source(observation),
         *(_check_backup(observation.backup) if observation.backup else ()),
         *_check_capacity(observation, config),
+        *check_mirrors(
+            observation.backup.mirror_lags if observation.backup else [],
+            age_seconds,
+            config.monitoring.max_mirror_age_seconds,
+        ),
         *_check_nodes(observation),
         *_check_sender_settings(observation),
         *_check_certificates(observation),

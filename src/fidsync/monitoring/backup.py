@@ -16,6 +16,7 @@ from fidsync.control.state import WalkProgress, summarize_walk
 from fidsync.monitoring.cache import CachedQuery
 from fidsync.monitoring.capacity import Capacity, measure_capacity
 from fidsync.monitoring.inconsistency import find_inconsistency
+from fidsync.monitoring.mirrors import MirrorLag, measure_mirror_lags
 from fidsync.monitoring.model import Inconsistency, LinkUsage, PointSummary, Subtree
 from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
 from fidsync.monitoring.usage import measure_link_usage
@@ -62,6 +63,7 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     automatic_hold_labels: list[str] = []
     damage: DamageSummary | None = None
     inconsistency: Inconsistency | None = None
+    mirror_lags: list[MirrorLag] = []
     pending: PendingStatus = PendingStatus()
     link_usage: LinkUsage | None = None
     capacity: Capacity | None = None
@@ -208,6 +210,7 @@ class BackupObserver:
             automatic_hold_labels=list_automatic_labels(manifest),
             damage=_summarize_damage(manifest),
             inconsistency=inconsistency,
+            mirror_lags=measure_mirror_lags(self._repository, manifest),
             pending=pending,
         )
         # Nodes poll all receivers while the leader is slow, which must not multiply these queries.

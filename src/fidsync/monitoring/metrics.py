@@ -103,6 +103,13 @@ class StatusCollector(Collector):
         yield _build_family(
             "server_unreachable", "1 for a source server that is down.", "server", servers
         )
+        mirror_ages = {
+            mirror.hold_label: mirror.age_seconds + time.monotonic() - poll_time
+            for mirror in status.mirrors or []
+            if mirror.age_seconds is not None
+        }
+        description = "Time since the cut of the last point that a mirror has equaled."
+        yield _build_family("mirror_age_seconds", description, "mirror", mirror_ages)
         if usage := status.link_usage:
             owners = {str(owner.uid): owner.byte_count for owner in usage.pending.owners}
             yield _build_family("owner_pending_bytes", "Pending data of top owners.", "uid", owners)

@@ -32,6 +32,7 @@ class AlertName(enum.StrEnum):
     SOURCE_INCONSISTENT = enum.auto()
     CERTIFICATE_EXPIRING = enum.auto()
     REPOSITORY_FILLING = enum.auto()
+    MIRROR_STALE = enum.auto()
     FILES_EXCLUDED = enum.auto()
     PAUSED = enum.auto()
 
@@ -121,6 +122,12 @@ class LinkUsage(msgspec.Struct, frozen=True, kw_only=True):
     sent_interval_seconds: float
 
 
+class MirrorAge(msgspec.Struct, frozen=True):
+    hold_label: str
+    point_id: int | None  # The last that it has equaled; None if it is incomplete or modified.
+    age_seconds: float | None
+
+
 class PointSummary(msgspec.Struct, frozen=True, kw_only=True):
     point_id: int
     cut_time_ns: int
@@ -155,6 +162,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     max_bytes_per_second: float | None
     shards: list[ShardStatus]
     nodes: list[NodeStatus]
+    mirrors: list[MirrorAge] | None = None
     recent_points: list[PointSummary]  # Newest first.
 
 

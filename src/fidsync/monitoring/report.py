@@ -6,6 +6,7 @@ from rich import filesize
 from rich.text import Text
 
 from fidsync.monitoring.bottleneck import format_bottleneck
+from fidsync.monitoring.mirrors import format_mirror
 from fidsync.monitoring.model import (
     NodeStatus,
     State,
@@ -81,6 +82,8 @@ def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
         yield "Bandwidth limit", f"{status.max_bytes_per_second / 1e6:g} MB/s"
     if status.repository_bytes is not None:
         yield "Repository", f"{filesize.decimal(status.repository_bytes)} before compression"
+    for mirror in status.mirrors or []:
+        yield "Mirror", format_mirror(mirror)
     if status.unreachable_servers:
         yield "Servers down", ", ".join(status.unreachable_servers)
     for role in ("sender", "receiver"):

@@ -5,6 +5,7 @@ from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
 from fidsync.monitoring.bottleneck import find_bottleneck, find_starved_receivers
 from fidsync.monitoring.capacity import estimate_seconds_left
+from fidsync.monitoring.mirrors import list_mirror_ages
 from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
 from fidsync.monitoring.progress import estimate_progress
@@ -68,6 +69,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         else None,
         shards=shards,
         nodes=observation.nodes,
+        mirrors=list_mirror_ages(backup.mirror_lags, age_seconds) if backup else None,
         recent_points=backup.recent_points if backup else [],
     )
 
