@@ -26,6 +26,8 @@ hypothesis.settings.load_profile("seeded")
 SLOW_TEST_PREFIXES = (
     "tests/faults/test_faults.py",
     *LATENCY_SENSITIVE_PREFIXES,
+    "tests/deployment/test_upgrade.py",
+    "tests/deployment/test_second_site.py",
     "tests/test_backup_site.py",
     "tests/test_runbook.py",
     "tests/cli/",

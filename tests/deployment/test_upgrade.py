@@ -1,9 +1,7 @@
 """Upgrades to a build with the next protocol version, by the runbook's commands."""
 
 import contextlib
-import json
 import os
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -17,6 +15,7 @@ from fidsync.repository.repository import Repository
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping
 from tests.support.cli import run_fidsync, start_fidsync
+from tests.support.load import run_load
 from tests.support.next_release import NEW_PLAN_FIELD, NEXT_VERSION, build_next_release
 from tests.support.trees import assert_restored_tree_equal, read_source_tree
 from tests.support.waiting import wait_until
@@ -41,16 +40,6 @@ def restart_node(cluster, name, release):
     cluster.start([Node(**vars(node) | {"command": command})])
 
 
-@contextlib.contextmanager
-def run_load(cluster):
-    arguments = "sim", "load", "-c", cluster.config_path, "--rate", 50, "--duration", 3600
-    with start_fidsync(*arguments, "--jobs", 10, "--json", stdout=subprocess.PIPE) as process:
-        yield
-        assert process.poll() is None
-        process.terminate()
-        assert json.load(process.stdout)["change_count"] > 0
-
-
 def has_new_field(repository_directory):
     for path in (repository_directory / "manifests").glob("*.json"):
         with contextlib.suppress(FileNotFoundError):
@@ -59,6 +48,7 @@ def has_new_field(repository_directory):
     return False
 
 
+@pytest.mark.timeout(900)  # It restarts 20 nodes in sequence.
 def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path):
     cluster = create_cluster(shards=1, storage_nodes=1, senders=2, receivers=2)
     repository_directory = Path(cluster.config.repository)
