@@ -82,6 +82,7 @@ def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path)
         assert "start the mirror" in output
         switch_hosts(names[-1:], next_release)
         update_mirror(next_release)
+        assert "is not finalized" in cluster.run("check", env=select_release(next_release)).stdout
         cluster.run("finalize-upgrade", "--dry-run", env=select_release(next_release))
         assert (
             "Aborted"
