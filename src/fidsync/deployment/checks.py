@@ -17,12 +17,14 @@ from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.protocol.receiver import GetManifest, ReplicationState
 from fidsync.repository.commits.publication import check_source
+from fidsync.repository.format.finalization import get_finalized_version
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.policy import describe_shorter_retention
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import Ping, ProtocolVersionError, create_tls_context
 from fidsync.rpc.tls import read_expiry_time
+from fidsync.rpc.versions import PROTOCOL_VERSIONS
 from fidsync.source.factory import open_source
 from fidsync.source.lustre.checks import list_setup_problems
 
@@ -129,6 +131,10 @@ def _check_services(config: Config, sites: list[Site], tls: TlsConfig) -> Iterat
             yield Finding("ok", "repository", f"{config.repository} is readable and writable")
             if message := describe_shorter_retention(newest.retention, config.retention):
                 yield Finding("warning", "retention", message)
+            if get_finalized_version(newest) < PROTOCOL_VERSIONS[-1]:
+                message = f"protocol version {PROTOCOL_VERSIONS[-1]} is not finalized"
+                remedy = "once all hosts have this release, run `fidsync finalize-upgrade`"
+                yield Finding("warning", "repository", message, remedy)
             if config.encryption.key_file:
                 yield from _check_key_mode("encryption", config.encryption.key_file)
         except FidsyncError as error:
