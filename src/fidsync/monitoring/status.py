@@ -5,6 +5,7 @@ from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
 from fidsync.monitoring.bottleneck import find_bottleneck, find_starved_receivers
 from fidsync.monitoring.capacity import estimate_seconds_left
+from fidsync.monitoring.mirrors import list_mirror_ages
 from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
 from fidsync.monitoring.progress import estimate_progress
@@ -63,9 +64,12 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         sync_progress=estimate_progress(observation, bool(config.paths.exclude)),
         max_point_age_seconds=config.monitoring.max_point_age_seconds,
         backlog_cap_records=cap,
-        max_bytes_per_second=source.controls.max_bytes_per_second if source else None,
+        max_bytes_per_second=source.controls.get_limit(observation.time_ns / 1e9)
+        if source
+        else None,
         shards=shards,
         nodes=observation.nodes,
+        mirrors=list_mirror_ages(backup.mirror_lags, age_seconds) if backup else None,
         recent_points=backup.recent_points if backup else [],
     )
 
