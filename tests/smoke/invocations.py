@@ -100,6 +100,11 @@ INVOCATIONS = [
         "benchmarks/flagged_directories.py",
         "--files 4000 --directories 2 --changes 400 --cap 50 --outages 1 --rate 100 --duration 1",
     ),
+    Invocation(
+        "benchmarks/backlog.py",
+        "2000 --files 200 --trees 1 --delay 0 --shards 2 --storage-nodes 1 --workers 0",
+        "MAX_RATE = 2000",
+    ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",
