@@ -206,7 +206,7 @@ def test_every_request_that_can_write_is_known():
     reading_prefixes += ("Load", "Estimate")
     names = {kind.__name__ for kind in HANDLERS if not kind.__name__.startswith(reading_prefixes)}
     committing_names = {"OpenPlan", "Publish", "OpenBackfill", "CommitBackfill", "AddHold"}
-    assert names == committing_names | {"PutObject", "ReplaceChunks", "ReduceTask"}
+    assert names == committing_names | {"PutObject", "ReplaceChunks", "MergeTask", "ReduceTask"}
 
 
 def test_primary_cannot_replace_objects_or_move_holds(primary):

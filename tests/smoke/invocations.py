@@ -105,6 +105,7 @@ INVOCATIONS = [
         "2000 --files 200 --trees 1 --delay 0 --shards 2 --storage-nodes 1 --workers 0",
         "MAX_RATE = 2000",
     ),
+    Invocation("benchmarks/coordinator_load.py", "--records 1600000 --files 80000 --shards 2"),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",

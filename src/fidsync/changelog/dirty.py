@@ -1,13 +1,13 @@
 """The FIDs that a set of records marks as changed. A union of these is as order-free as a sum."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 
 import msgspec
 import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.columns import to_bitmap
-from fidsync.changelog.fid import default_to_empty, union_bitmaps
+from fidsync.changelog.fid import default_to_empty
 from fidsync.changelog.merge import CREATING_TYPES, UNLINKING_TYPES, has_record_type
 from fidsync.changelog.records import (
     CLF_LAST_LINK,
@@ -51,6 +51,7 @@ _TARGET_FILTERS = {
     ),
     "truncated": has_record_type(RecordType.TRUNC),
 }
+_BITMAP_FIELDS = ("fids", "directories", "renamed", *_TARGET_FILTERS)
 
 
 def list_record_fids(records: pl.DataFrame) -> BitMap64:
@@ -81,14 +82,18 @@ def compute_dirty_set(records: pl.DataFrame) -> DirtySet:
     )
 
 
-def union_dirty_sets(dirty_sets: Sequence[DirtySet]) -> DirtySet:
-    return DirtySet(
-        migrations={old: new for dirty in dirty_sets for old, new in dirty.migrations.items()},
-        **{
-            field: union_bitmaps(getattr(dirty, field) for dirty in dirty_sets)
-            for field in ("fids", "directories", "renamed", *_TARGET_FILTERS)
-        },
-    )
+def union_dirty_sets(dirty_sets: Iterable[DirtySet]) -> DirtySet:
+    total = DirtySet(migrations={}, **{field: BitMap64() for field in _BITMAP_FIELDS})
+    for dirty in dirty_sets:
+        add_dirty_set(total, dirty)
+    return total
+
+
+def add_dirty_set(total: DirtySet, dirty: DirtySet) -> None:
+    """Change the sets of `total` in place."""
+    total.migrations.update(dirty.migrations)
+    for field in _BITMAP_FIELDS:
+        getattr(total, field).update(getattr(dirty, field))
 
 
 def _collect_fids(records: pl.DataFrame, *columns: str) -> BitMap64:

@@ -45,7 +45,7 @@ def compute_weights(records: pl.DataFrame) -> pl.DataFrame:
         .select(parent_fid=parent_fid, name=name, fid=fid, weight=pl.lit(weight, pl.Int32))
         for record_types, weight, parent_fid, name, fid in _WEIGHT_RULES
     )
-    return _sum_weights(pl.concat(terms).collect())
+    return sum_weights(pl.concat(terms).collect())
 
 
 def subtract_entries(new_entries: pl.DataFrame, old_entries: pl.DataFrame) -> pl.DataFrame:
@@ -54,7 +54,7 @@ def subtract_entries(new_entries: pl.DataFrame, old_entries: pl.DataFrame) -> pl
         entries.select(*ENTRY_SCHEMA, weight=pl.lit(weight, pl.Int32))
         for entries, weight in ((new_entries, +1), (old_entries, -1))
     )
-    return _sum_weights(pl.concat(terms))
+    return sum_weights(pl.concat(terms))
 
 
 def substitute_fids(weights: pl.DataFrame, substitutions: dict[int, int]) -> pl.DataFrame:
@@ -68,7 +68,7 @@ def merge_weights(weights: pl.DataFrame) -> pl.DataFrame:
     The columns are `parent_fid`, `name`, `old_fid` and `new_fid`; a FID of 0 means no entry.
     """
     weight, fid = pl.col("weight"), pl.col("fid")
-    terms = _sum_weights(weights).select(
+    terms = sum_weights(weights).select(
         "parent_fid",
         "name",
         old_fid=fid * (weight < 0),
@@ -87,7 +87,8 @@ def merge_weights(weights: pl.DataFrame) -> pl.DataFrame:
     return changes.drop("removed_count", "added_count")
 
 
-def _sum_weights(weights: pl.DataFrame) -> pl.DataFrame:
+def sum_weights(weights: pl.DataFrame) -> pl.DataFrame:
+    """Return the nonzero sum of each entry, in key order. The sums may be partial."""
     # Sorting costs less than hashing here, and the result is stored in this order anyway.
     entries = weights.rechunk().sort(pl.struct(ENTRY_SCHEMA.names()))
     return _sum_adjacent_rows(entries, ENTRY_SCHEMA.names()).filter(pl.col("weight") != 0)

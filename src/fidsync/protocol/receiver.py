@@ -8,6 +8,7 @@ import secrets
 from typing import Generic
 
 import msgspec
+import polars as pl
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import default_to_empty
@@ -18,11 +19,14 @@ from fidsync.repository.format.manifest import Manifest, WindowStats
 from fidsync.repository.format.pending import Backfill, PendingChanges
 from fidsync.repository.format.position import Plan, ResumePosition
 from fidsync.repository.format.runs import Run
+from fidsync.repository.format.tables import WEIGHTS
 from fidsync.rpc.membership import Lane, Member
 from fidsync.rpc.protocol import CrossSiteRequest, ReplyT, Request
 from fidsync.telemetry import Load
 
 EntryKey = tuple[int, bytes]  # Parent FID and name.
+
+ROWS_PER_SAMPLE = 2048  # Of `WeightsResult.sample_keys`.
 
 
 class ReceiverStatus(msgspec.Struct, frozen=True):
@@ -359,6 +363,26 @@ class SelectInodes(Lookup[FidPage]):
     start_fid: int
 
 
+class WeightsResult(TaskResult, frozen=True):
+    """Its runs are partial sums for the reduce step, and are not published."""
+
+    sample_keys: list[EntryKey] = []
+    weights: list[bytes] = []  # Sorted frames of further sums, which were not stored.
+
+
+class MergeTask(Request[WeightsResult]):
+    """Sum the weights of one of `part_count` key ranges of `weight_runs`, and store them.
+
+    All tasks with the same runs derive the same ranges from them.
+    """
+
+    window: WindowId
+    weight_runs: list[Run]
+    part_index: int
+    part_count: int
+    ignored_directories: BitMap64  # The weights under these are dropped.
+
+
 class ReduceResult(TaskResult, frozen=True):
     replacements: list[bytes] = []  # The `new_fid` and `old_fid` of each name that has both.
     # The FIDs of the entries that were added to and removed from listed directories.
@@ -381,10 +405,17 @@ class ReduceTask(Request[ReduceResult]):
     weights: bytes | None = None  # In addition to `weight_runs`, and within the range.
 
 
+def select_sample_keys(weights: pl.DataFrame, offset: int = ROWS_PER_SAMPLE // 2) -> list[EntryKey]:
+    """Return the keys by which the reduce step is partitioned."""
+    return weights[offset % ROWS_PER_SAMPLE :: ROWS_PER_SAMPLE, WEIGHTS.key_columns].rows()
+
+
 def select_lane(request_type: type) -> Lane:
     if issubclass(request_type, PutObject | GetObject | ListKeys):
         return Lane.UPLOAD
-    is_query = issubclass(request_type, Lookup | ReduceTask | MeasurePendingData | FindExactPoint)
+    if issubclass(request_type, Lookup | MergeTask | ReduceTask):
+        return Lane.TASK
+    is_query = issubclass(request_type, MeasurePendingData | FindExactPoint)
     return Lane.TASK if is_query else Lane.CONTROL
 
 

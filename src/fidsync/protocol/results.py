@@ -14,7 +14,7 @@ import polars as pl
 from msgspec.structs import astuple
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import default_to_empty, union_bitmaps
+from fidsync.changelog.fid import default_to_empty
 from fidsync.repository.format.manifest import WindowStats, generate_key
 from fidsync.repository.format.runs import Run, encode_run
 from fidsync.repository.format.tables import Table
@@ -48,10 +48,21 @@ class TaskResult(_ReadingResult, frozen=True):
     stats: WindowStats = WindowStats()
 
     def merge_results(self, others: Iterable[Self]) -> Self:
-        """Add the statistics, join the lists and unite the sets of FIDs."""
-        fields = zip(astuple(self), *map(astuple, others), strict=True)
-        values = zip(self.__struct_fields__, map(_merge_values, fields), strict=True)
-        return type(self)(**dict(values))
+        """Add the statistics, join the lists and unite the sets of FIDs.
+
+        Each of `others` is added in place as it arrives, so none has to be kept.
+        """
+        totals: list[Any] = [BitMap64() if isinstance(v, BitMap64) else [] for v in astuple(self)]
+        for result in itertools.chain([self], others):
+            for total, value in zip(totals, astuple(result), strict=True):
+                if isinstance(value, BitMap64):
+                    total |= value
+                else:
+                    total += value if isinstance(value, list) else [value]
+        fields = dict(zip(self.__struct_fields__, totals, strict=True))
+        sums = map(sum, zip(*map(astuple, fields["stats"]), strict=True))
+        fields["stats"] = WindowStats(**dict(zip(WindowStats.__struct_fields__, sums, strict=True)))
+        return type(self)(**fields)
 
 
 class TaskOutput:
@@ -87,12 +98,3 @@ class TaskOutput:
             self._put_object(key, data)
             runs.append(run)
         return runs
-
-
-def _merge_values(values: tuple[Any, ...]) -> Any:
-    if isinstance(values[0], BitMap64):
-        return union_bitmaps(values)
-    if isinstance(values[0], WindowStats):
-        names = WindowStats.__struct_fields__
-        return WindowStats(**{name: sum(getattr(v, name) for v in values) for name in names})
-    return list(itertools.chain.from_iterable(values))

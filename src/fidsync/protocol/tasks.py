@@ -8,7 +8,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.dirty import DirtySet
 from fidsync.changelog.fid import default_to_empty
 from fidsync.changelog.indexes import IndexRange
-from fidsync.protocol.receiver import EntryKey, Predecessor
+from fidsync.protocol.receiver import Predecessor, WeightsResult
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.repository.format.position import Entry
 from fidsync.repository.format.rollback import RollbackProgress
@@ -24,13 +24,6 @@ class UploadClass(enum.IntEnum):
     SMALL_FILES = 2
     WINDOW = 3
     BACKFILL = 4
-
-
-class WeightsResult(TaskResult, frozen=True):
-    """Its runs are partial sums for the reduce step, and are not published."""
-
-    sample_keys: list[EntryKey] = []
-    weights: list[bytes] = []  # Sorted frames of further sums, which were not stored.
 
 
 class ScanResult(WeightsResult, frozen=True):

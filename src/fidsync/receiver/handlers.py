@@ -10,6 +10,7 @@ from fidsync.receiver.bases import record_lookup, record_task
 from fidsync.receiver.confirmation import find_confirming_point
 from fidsync.receiver.reduce import reduce_weights
 from fidsync.receiver.selection import measure_pending_data, select_inodes
+from fidsync.receiver.weights import merge_weight_runs
 from fidsync.repository.repository import Repository
 
 _HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
@@ -41,6 +42,7 @@ _HANDLERS: dict[type, Callable[[Repository, Any], object]] = {
     messages.ReplaceChunks: extents.replace_chunks,
     messages.FindPredecessors: predecessors.find_predecessors,
     messages.FindOriginals: predecessors.find_originals,
+    messages.MergeTask: merge_weight_runs,
     messages.ReduceTask: functools.partial(record_task, reduce_weights),
 }
 HANDLERS = {

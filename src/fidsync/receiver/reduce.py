@@ -6,7 +6,6 @@ base have -1, so the same sum yields the difference.
 
 import functools
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 
 import polars as pl
 from pyroaring import BitMap64
@@ -17,6 +16,7 @@ from fidsync.changelog.merge import merge_weights, substitute_fids
 from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import ReduceResult, ReduceTask
 from fidsync.protocol.results import TaskOutput
+from fidsync.receiver.weights import read_weight_runs
 from fidsync.repository.format.arrays import match_fids
 from fidsync.repository.format.runs import MIN_LOOKUP_BLOCK_RUN_ROWS, Run
 from fidsync.repository.format.tables import ENTRIES, PARENTS, WEIGHTS
@@ -26,7 +26,6 @@ from fidsync.repository.store.base import Store
 from fidsync.repository.store.redundancy import put_redundant
 
 _MAX_BUFFERED_ROWS = 500_000
-_CONCURRENT_READ_COUNT = 8  # A catch-up has a run per log segment.
 
 
 def reduce_weights(repository: Repository, task: ReduceTask) -> ReduceResult:
@@ -121,16 +120,7 @@ def _read_weight_batches(repository: Repository, task: ReduceTask) -> Iterator[p
 
     The task's range bounds the size of its runs, but not the number of entries in the base.
     """
-
-    def read_weights(run: Run) -> pl.DataFrame:
-        """Return a copy, because a slice would retain a whole row group of each run."""
-        rows = repository.scanner.open_run(run).read_range(task.start, task.end)
-        # The oldest format has no binary views, which share the buffer of all names.
-        stream = rows.write_ipc_stream(None, compat_level=pl.CompatLevel.oldest())
-        return decode_frame(stream.getvalue())
-
-    with ThreadPoolExecutor(_CONCURRENT_READ_COUNT) as executor:
-        frames = list(executor.map(read_weights, task.weight_runs))
+    frames = read_weight_runs(repository, task.weight_runs, task.start, task.end)
     if task.weights:
         frames.append(WEIGHTS.conform_rows(decode_frame(task.weights)))
     weights = WEIGHTS.concat_rows(frames)

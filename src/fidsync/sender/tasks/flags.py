@@ -15,11 +15,11 @@ from fidsync.changelog.columns import (
 from fidsync.changelog.fid import union_bitmaps
 from fidsync.changelog.merge import compute_weights, subtract_entries
 from fidsync.protocol.frames import decode_frame
-from fidsync.protocol.receiver import LookupLinks
+from fidsync.protocol.receiver import LookupLinks, select_sample_keys
 from fidsync.protocol.tasks import LocateResult, LocateTask, ResolveResult, ResolveTask
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
-from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE, read_log
+from fidsync.sender.tasks.log_scan import read_log
 from fidsync.source.interface import Snapshot
 
 
@@ -41,11 +41,11 @@ def compare_links(context: TaskContext, task: ResolveTask) -> ResolveResult:
         weights = weights.remove(is_in_bitmap(untrusted_fids))
     context.write_rows(WEIGHTS, weights)
     # With a fixed offset, the weights of many tasks with few differences would have no sample.
-    samples = weights[task.fids.min() % ROWS_PER_SAMPLE :: ROWS_PER_SAMPLE, WEIGHTS.key_columns]
+    sample_keys = select_sample_keys(weights, task.fids.min())
     return ResolveResult(
         runs=context.runs,
         stats=context.stats,
-        sample_keys=samples.rows(),
+        sample_keys=sample_keys,
         parent_fids=to_bitmap(weights["parent_fid"]),
         untrusted_fids=untrusted_fids,
     )

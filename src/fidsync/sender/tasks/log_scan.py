@@ -19,7 +19,7 @@ from fidsync.changelog.merge import MissingRecordsError, compute_weights
 from fidsync.control.flags import SummaryStore, find_covered_end
 from fidsync.control.segments import read_segment
 from fidsync.protocol.frames import encode_frame
-from fidsync.protocol.receiver import EntryKey
+from fidsync.protocol.receiver import select_sample_keys
 from fidsync.protocol.tasks import ListResult, ListTask, ScanResult, ScanTask
 from fidsync.repository.format.position import MAX_DANGLING_ENTRY_COUNT, Entry
 from fidsync.repository.format.tables import WEIGHTS
@@ -27,8 +27,6 @@ from fidsync.sender.tasks.context import TaskContext, read_readable_files
 from fidsync.sender.tasks.links import select_suspects
 from fidsync.source.interface import Shard
 from fidsync.source_errors import SnapshotMissingError, UnknownServerError, UnreadableFileError
-
-ROWS_PER_SAMPLE = 2048
 
 _MAX_BUFFERED_ROWS = 500_000
 
@@ -63,7 +61,7 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
     return ScanResult(
         runs=context.runs,
         stats=context.stats,
-        sample_keys=_sample_keys(weights),
+        sample_keys=select_sample_keys(weights),
         weights=frames,
         dirty_sets=[dirty],
         flagged_directories=flagged_directories,
@@ -115,7 +113,7 @@ def _write_entries(context: TaskContext, task: ListTask) -> ListResult:
         storage = context.start_call(context.write_rows, WEIGHTS, weights)
         if task.checks_links:
             suspect_fids |= select_suspects(context.snapshot, entries, fids)
-        sample_keys += _sample_keys(weights)
+        sample_keys += select_sample_keys(weights)
         storage.result()
     return ListResult(
         runs=context.runs,
@@ -166,8 +164,3 @@ def _read_flags(
             "but is neither published nor covered by a resync flag"
         )
     return flags
-
-
-def _sample_keys(weights: pl.DataFrame) -> list[EntryKey]:
-    """Return the keys by which the reduce step is partitioned."""
-    return weights[ROWS_PER_SAMPLE // 2 :: ROWS_PER_SAMPLE, WEIGHTS.key_columns].rows()

@@ -8,9 +8,9 @@ names it, and otherwise from the links or from a listing.
 
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import ROOT_FID, union_bitmaps
+from fidsync.changelog.fid import ROOT_FID
 from fidsync.protocol.receiver import EstimateEntryCount, ReduceResult, ReplicationState
-from fidsync.protocol.tasks import InodeResult, LocateTask, ResolveResult, ResolveTask
+from fidsync.protocol.tasks import InodeResult, LocateResult, LocateTask, ResolveResult, ResolveTask
 from fidsync.repository.format.position import ResumePosition
 from fidsync.sender.reconciliation.walk import is_active
 from fidsync.sender.window.changes import Changes
@@ -51,7 +51,9 @@ def resolve_flags(
     # The base can differ from these in entries that no record names.
     directories = directories - base.dangling_parent_fids - base.unreadable_fids
     directories -= _locate_directories(steps, changes, untrusted_fids)
-    tasks = steps.create_reduce_tasks(links, links.parent_fids - directories, BitMap64())
+    ignored_directories = links.parent_fids - directories
+    weights = steps.merge_weight_runs(links, ignored_directories)
+    tasks = steps.create_reduce_tasks(weights, ignored_directories, BitMap64())
     results = [ReduceResult(stats=links.stats), *steps.collect_results(tasks)]
     return metadata._replace(
         entries=metadata.entries.merge_results(results),
@@ -87,7 +89,8 @@ def _select_inconsistent(base: ResumePosition, changes: Changes, fids: BitMap64)
 def _compare_links(
     steps: WindowSteps, base: ResumePosition, changes: Changes, inodes: InodeResult, fids: BitMap64
 ) -> ResolveResult:
-    tasks = [
+    parts = steps._partition_fids(fids, _LINKS_PER_TASK)
+    tasks = (
         ResolveTask(
             window=steps.window,
             fids=part,
@@ -98,9 +101,9 @@ def _compare_links(
             straddled_fids=part & changes.scan.straddled_fids,
             outdated_fids=part & base.unread_fids,
         )
-        for part in steps._partition_fids(fids, _LINKS_PER_TASK)
-    ]
-    return ResolveResult().merge_results(steps.collect_results(tasks))
+        for part in parts
+    )
+    return ResolveResult().merge_results(steps.stream_results(tasks, len(parts)))
 
 
 def _locate_directories(steps: WindowSteps, changes: Changes, fids: BitMap64) -> BitMap64:
@@ -108,5 +111,5 @@ def _locate_directories(steps: WindowSteps, changes: Changes, fids: BitMap64) ->
     if not fids:
         return BitMap64()
     tasks = [LocateTask(steps.window, scan, fids) for scan in steps.create_scan_tasks()]
-    directories = union_bitmaps(result.directories for result in steps.collect_results(tasks))
-    return changes.migration.add_striped_directories(directories)
+    result = LocateResult().merge_results(steps.stream_results(tasks, len(tasks)))
+    return changes.migration.add_striped_directories(result.directories)

@@ -4,7 +4,9 @@ Partitions depend only on the plan and on earlier results, so a new coordinator 
 tasks and finds the saved ones.
 """
 
+import collections
 import dataclasses
+import heapq
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -13,13 +15,14 @@ import polars as pl
 from msgspec.structs import replace
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import ENTRY_SCHEMA, to_bitmap, to_series
-from fidsync.changelog.dirty import union_dirty_sets
-from fidsync.changelog.fid import MAX_FID, slice_fids, take_first_fids, take_spread_fids
+from fidsync.changelog.columns import ENTRY_SCHEMA
+from fidsync.changelog.dirty import add_dirty_set, union_dirty_sets
+from fidsync.changelog.fid import MAX_FID, slice_fids, split_fids, take_first_fids, take_spread_fids
 from fidsync.changelog.indexes import IndexRange
 from fidsync.control.segments import split_range
 from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import (
+    ROWS_PER_SAMPLE,
     FidPage,
     InodeSelection,
     Lookup,
@@ -28,6 +31,7 @@ from fidsync.protocol.receiver import (
     ReduceTask,
     SelectInodes,
     SelectLargeDirectories,
+    WeightsResult,
 )
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.protocol.tasks import (
@@ -39,7 +43,6 @@ from fidsync.protocol.tasks import (
     ListTask,
     ScanResult,
     ScanTask,
-    WeightsResult,
 )
 from fidsync.repository.format.position import Entry, Plan
 from fidsync.repository.format.runs import Run
@@ -47,18 +50,19 @@ from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, WEIGHTS
 from fidsync.rpc.protocol import ReplyT, Request
 from fidsync.sender.tasks.context import send_lookup
 from fidsync.sender.tasks.inodes import restrict_task
-from fidsync.sender.tasks.log_scan import ROWS_PER_SAMPLE
 from fidsync.sender.window.executor import TASKS_PER_SERVER, Executor, ResultT
 from fidsync.sender.window.partitions import ServerSplitter, regroup_by_server
+from fidsync.sender.window.weights import create_merge_tasks
 
 # The minimum size of a task amortizes its fixed cost. The maximum bounds its memory and the work
 # that a failure loses.
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (2048, 25_000)
-_MAX_BUFFERED_SCAN_RESULTS = 256
+_BUFFERED_RESULTS_PER_SLOT = 4  # While an earlier task is still running.
 # The weights of a smaller window pass through the coordinator, which saves a round of the store.
 _MAX_FORWARDED_RECORD_COUNT = 1_000_000
+_MIN_CATCH_UP_RECORD_COUNT = 10_000_000
 _MIN_DATA_SECONDS_SHARE = 1 / 6  # Of a window's budget, for each of very many inode tasks.
 
 
@@ -112,6 +116,10 @@ class WindowSteps:
             self.base_clock_ns,
         )
 
+    @property
+    def record_count(self) -> int:
+        return sum(self.plan.cut.indexes) - sum(self.plan.start_indexes)
+
     def lookup(self, request: Lookup[ReplyT]) -> ReplyT:
         return send_lookup(self.executor, self.window, self.read_runs, request)
 
@@ -124,14 +132,36 @@ class WindowSteps:
 
     def collect_results(self, tasks: Sequence[Request[ResultT]]) -> list[ResultT]:
         """Return the results in the order of `tasks`."""
-        results = {id(task): result for task, result in self.run_tasks(tasks, len(tasks))}
-        return [results[id(task)] for task in tasks]
+        return list(self.stream_results(tasks, len(tasks)))
+
+    def stream_results(
+        self, tasks: Iterable[Request[ResultT]], task_count: int
+    ) -> Iterator[ResultT]:
+        """Yield the results in the order of `tasks`, and hold only a bounded number of either.
+
+        The order determines the encoding of the merged sets, and so the hashes of later tasks.
+        """
+        started, results = collections.deque[Request[ResultT]](), dict[int, ResultT]()
+
+        def generate_tasks() -> Iterator[Request[ResultT] | None]:
+            for task in tasks:
+                while len(results) >= _BUFFERED_RESULTS_PER_SLOT * self.executor.count_slots():
+                    yield None
+                started.append(task)
+                yield task
+
+        # With `strict`, a step cannot end before each of its tasks has a result.
+        outcomes = self.run_tasks(generate_tasks(), task_count)
+        for _, (task, result) in zip(range(task_count), outcomes, strict=True):
+            results[id(task)] = result
+            while started and id(started[0]) in results:
+                yield results.pop(id(started.popleft()))
 
     def create_scan_tasks(self) -> list[ScanTask]:
         cut = self.plan.cut
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
-        is_small = sum(cut.indexes) - sum(self.plan.start_indexes) <= _MAX_FORWARDED_RECORD_COUNT
+        is_small = self.record_count <= _MAX_FORWARDED_RECORD_COUNT
         tasks = [
             ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id, is_small)
             for shard_name, indexes, recheck_index, boot_id in zip(
@@ -150,12 +180,15 @@ class WindowSteps:
 
     def scan_logs(self) -> ScanResult:
         """Return a result with exactly one dirty set."""
-        tasks, scan = self.create_scan_tasks(), ScanResult()
-        for start in range(0, len(tasks) + 1, _MAX_BUFFERED_SCAN_RESULTS):
-            batch = tasks[start : start + _MAX_BUFFERED_SCAN_RESULTS]
-            scan = scan.merge_results(self.collect_results(batch))
-            scan = replace(scan, dirty_sets=[union_dirty_sets(scan.dirty_sets)])
-        return scan
+        tasks, dirty = self.create_scan_tasks(), union_dirty_sets([])
+
+        def take_dirty_sets(result: ScanResult) -> ScanResult:
+            for dirty_set in result.dirty_sets:
+                add_dirty_set(dirty, dirty_set)
+            return replace(result, dirty_sets=[])
+
+        results = map(take_dirty_sets, self.stream_results(tasks, len(tasks)))
+        return ScanResult(dirty_sets=[dirty]).merge_results(results)
 
     def select_inodes(self, selection: InodeSelection) -> BitMap64:
         page = self.lookup(SelectInodes(selection, 0))
@@ -215,19 +248,26 @@ class WindowSteps:
         run_tasks: Callable[[Sequence[Request[Any]]], list[TaskResult]] | None = None,
     ) -> tuple[InodeResult, ReduceResult]:
         """Senders copy `fids` while receivers execute `reduce_tasks`."""
-        template = hints.create_task(fids)
         partitions = self._partition_fids(fids, _INODES_PER_TASK)
         partitions = regroup_by_server(partitions, hints.split_by_server)
         share = self.plan.task_slot_count * TASKS_PER_SERVER / max(len(partitions), 1)
-        seconds = template.max_data_seconds * min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
-        template = replace(template, max_data_seconds=seconds)
-        inode_tasks = [restrict_task(template, partition) for partition in partitions]
-        tasks = _interleave_tasks(inode_tasks, reduce_tasks)
-        results = run_tasks(tasks) if run_tasks else self.collect_results(tasks)
-        return (
-            InodeResult().merge_results(r for r in results if isinstance(r, InodeResult)),
-            ReduceResult().merge_results(r for r in results if isinstance(r, ReduceResult)),
-        )
+        # A catch-up has too many small files to defer: the coordinator would hold a span for each.
+        share = 1 if is_catch_up(self.record_count) else min(max(share, _MIN_DATA_SECONDS_SHARE), 1)
+        seconds = hints.template.max_data_seconds * share
+        inode_tasks = (replace(hints.create_task(p), max_data_seconds=seconds) for p in partitions)
+        tasks = _interleave_tasks(inode_tasks, len(partitions), reduce_tasks)
+        task_count, entries = len(partitions) + len(reduce_tasks), list[ReduceResult]()
+
+        def select_inode_results(results: Iterable[TaskResult]) -> Iterator[InodeResult]:
+            for result in results:
+                if isinstance(result, InodeResult):
+                    yield result
+                elif isinstance(result, ReduceResult):
+                    entries.append(result)
+
+        results = run_tasks(list(tasks)) if run_tasks else self.stream_results(tasks, task_count)
+        inodes = InodeResult().merge_results(select_inode_results(results))
+        return inodes, ReduceResult().merge_results(entries)
 
     def compare_inodes(self, hints: InodeHints, metadata: Metadata, fids: BitMap64) -> Metadata:
         fids = fids - metadata.inodes.fids
@@ -265,6 +305,15 @@ class WindowSteps:
             dangling_parent_fids=metadata.dangling_parent_fids | listing.dangling_parent_fids,
         )
         return metadata, listing.child_fids | entries.unlinked_fids
+
+    def merge_weight_runs(
+        self, weights: WeightsResult, ignored_directories: BitMap64
+    ) -> WeightsResult:
+        """Return equal sums outside `ignored_directories`, in runs of which few share a key."""
+        if not (tasks := create_merge_tasks(self.window, weights, ignored_directories)):
+            return weights
+        results = self.stream_results(tasks, len(tasks))
+        return WeightsResult(weights=weights.weights).merge_results(results)
 
     def create_reduce_tasks(
         self,
@@ -318,14 +367,14 @@ class WindowSteps:
         self, directories: BitMap64, dangling_fids: BitMap64
     ) -> tuple[ReduceResult, ListResult]:
         listing = self.list_directories(directories, dangling_fids)
-        tasks = self.create_reduce_tasks(listing, BitMap64(), directories - listing.unlistable_fids)
+        weights = self.merge_weight_runs(listing, BitMap64())
+        tasks = self.create_reduce_tasks(weights, BitMap64(), directories - listing.unlistable_fids)
         entries = ReduceResult(stats=listing.stats)
         entries = entries.merge_results(self.collect_results(tasks))
         return entries, listing
 
     def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:
-        values, size = to_series(fids), self._choose_task_size(len(fids), size_limits)
-        parts = [to_bitmap(values[start : start + size]) for start in range(0, len(fids), size)]
+        parts = split_fids(fids, self._choose_task_size(len(fids), size_limits))
         # Adjacent FIDs belong to one shard, which would have to serve all concurrent tasks.
         stride = -(-len(parts) // self.plan.task_slot_count)
         return [part for offset in range(stride) for part in parts[offset::stride]]
@@ -335,12 +384,16 @@ class WindowSteps:
         return min(max(total_size // self.plan.task_slot_count + 1, min_size), max_size)
 
 
+def is_catch_up(record_count: int) -> bool:
+    return record_count >= _MIN_CATCH_UP_RECORD_COUNT
+
+
 def _interleave_tasks(
-    inode_tasks: Sequence[InodeTask], reduce_tasks: Sequence[ReduceTask]
-) -> list[Request[Any]]:
+    inode_tasks: Iterable[InodeTask], inode_task_count: int, reduce_tasks: Sequence[ReduceTask]
+) -> Iterator[Request[Any]]:
     """Spread `reduce_tasks` over the first quarter of `inode_tasks`, whose spans wait for them."""
-    ranked: list[tuple[float, Request[Any]]] = [
-        *((index / len(inode_tasks), task) for index, task in enumerate(inode_tasks)),
-        *((index / len(reduce_tasks) / 4, task) for index, task in enumerate(reduce_tasks)),
+    ranked: list[Iterable[tuple[float, Request[Any]]]] = [
+        ((index / inode_task_count, task) for index, task in enumerate(inode_tasks)),
+        ((index / len(reduce_tasks) / 4, task) for index, task in enumerate(reduce_tasks)),
     ]
-    return [task for _, task in sorted(ranked, key=lambda pair: pair[0])]
+    return (task for _, task in heapq.merge(*ranked, key=lambda pair: pair[0]))
