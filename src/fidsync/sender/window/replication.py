@@ -183,7 +183,8 @@ def _copy_metadata(
         migration = changes.migration
         stripes = (fid for fid, owner in migration.stripes.items() if owner in ignored_directories)
         ignored_directories = ignored_directories | BitMap64(stripes)
-        tasks = steps.create_reduce_tasks(changes.scan, ignored_directories, BitMap64())
+        weights = steps.merge_weight_runs(changes.scan, ignored_directories)
+        tasks = steps.create_reduce_tasks(weights, ignored_directories, BitMap64())
         return [
             replace(task, original_fids=migration.original_fids, stripes=migration.stripes)
             for task in tasks
