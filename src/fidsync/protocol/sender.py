@@ -17,6 +17,12 @@ class PausedError(FidsyncError):
     """An operator has paused replication."""
 
 
+class CatchUpProgress(msgspec.Struct, frozen=True):
+    record_count: int
+    finished_fraction: float  # An estimate, which weighs each step by its usual duration.
+    seconds_left: float | None  # None until the logs are read, and while no task finishes.
+
+
 class SenderStatus(msgspec.Struct, frozen=True):
     is_coordinator: bool
     errors: list[str]
@@ -25,6 +31,7 @@ class SenderStatus(msgspec.Struct, frozen=True):
     load: Load
     paths: PathsConfig
     replication: ReplicationConfig
+    catch_up: CatchUpProgress | None = None
 
 
 class GetSenderStatus(CrossSiteRequest[SenderStatus]):
