@@ -5,6 +5,8 @@ import pwd
 
 import msgspec
 
+from fidsync.protocol.sender import CatchUpProgress
+
 
 class State(enum.StrEnum):
     OK = enum.auto()
@@ -62,6 +64,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_leader: bool = False
     errors: list[str] = []
     activity: str | None = None
+    catch_up: CatchUpProgress | None = None  # Of the coordinator.
     sent_bytes: int | None = None
 
 

@@ -267,6 +267,7 @@ def _query_sender(client: Client, name: str) -> _NodeReply:
         is_coordinator=status.is_coordinator,
         errors=status.errors,
         activity=status.activity,
+        catch_up=status.catch_up,
         sent_bytes=status.sent_bytes,
     )
     settings = {

@@ -77,6 +77,9 @@ def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
         yield "Bottleneck", format_bottleneck(bottleneck)
     if status.sync_progress:
         yield "Progress", _format_progress(status.sync_progress)
+    if catch_up := next((node.catch_up for node in status.nodes if node.catch_up), None):
+        share = f"about {catch_up.finished_fraction:.0%} of {catch_up.record_count:,} records"
+        yield "Catch-up", f"{share}{_format_time_left(catch_up.seconds_left)}"
     if status.max_bytes_per_second:
         yield "Bandwidth limit", f"{status.max_bytes_per_second / 1e6:g} MB/s"
     if status.repository_bytes is not None:

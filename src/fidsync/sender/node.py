@@ -169,6 +169,7 @@ class Sender:
             load=telemetry.get_load(),
             paths=self._config.paths,
             replication=self._config.replication,
+            catch_up=progress.catch_up.estimate_progress() if self._lease.is_held else None,
         )
 
     def _coordinate_once(self) -> None:
