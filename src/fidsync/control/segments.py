@@ -13,10 +13,11 @@ from fidsync.source_errors import ConsumerMissingError
 SEGMENT_RECORD_COUNT = 200_000  # About 25 MB, and at most 140 MB with the longest names.
 
 
-def split_range(index_range: IndexRange) -> Iterator[IndexRange]:
-    start = index_range.start
+def split_range(index_range: IndexRange, segment_count: int = 1) -> Iterator[IndexRange]:
+    """Yield aligned ranges of up to `segment_count` segments."""
+    start, size = index_range.start, SEGMENT_RECORD_COUNT * segment_count
     while start < index_range.end:
-        end = min(index_range.end, (start // SEGMENT_RECORD_COUNT + 1) * SEGMENT_RECORD_COUNT)
+        end = min(index_range.end, (start // size + 1) * size)
         yield IndexRange(start, end)
         start = end
 

@@ -35,7 +35,7 @@ class ScanResult(WeightsResult, frozen=True):
 
 
 class ScanTask(Request[ScanResult]):
-    """Read one segment of a log, or the summaries that replaced it."""
+    """Read one or a few consecutive segments of a log, or the summaries that replaced them."""
 
     window: WindowId
     shard_name: str

@@ -17,11 +17,12 @@ from tests.faults.wrapping import patch_function
 
 # With these, a few records make a catch-up with several tasks in each step.
 THRESHOLDS = {
-    "fidsync.control.segments.SEGMENT_RECORD_COUNT": 4,
+    "fidsync.control.segments.SEGMENT_RECORD_COUNT": 2,
     "fidsync.sender.window.saved_results._MIN_SAVED_WINDOW_SECONDS": 0,
     "fidsync.sender.window.steps._BUFFERED_RESULTS_PER_SLOT": 1,
     "fidsync.sender.window.steps._MAX_FORWARDED_RECORD_COUNT": 0,
     "fidsync.sender.window.steps._MIN_CATCH_UP_RECORD_COUNT": 10,
+    "fidsync.sender.window.steps._SCANNED_RECORDS_PER_SLOT": 6,
     "fidsync.sender.window.weights._MAX_OVERLAPPING_RUN_COUNT": 0,
     "fidsync.sender.window.weights._WEIGHTS_PER_TASK": 3,
 }

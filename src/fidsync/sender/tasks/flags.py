@@ -19,7 +19,7 @@ from fidsync.protocol.receiver import LookupLinks, select_sample_keys
 from fidsync.protocol.tasks import LocateResult, LocateTask, ResolveResult, ResolveTask
 from fidsync.repository.format.tables import WEIGHTS
 from fidsync.sender.tasks.context import TaskContext, read_readable_files
-from fidsync.sender.tasks.log_scan import read_log
+from fidsync.sender.tasks.log_scan import read_log, split_scan_task
 from fidsync.source.interface import Snapshot
 
 
@@ -52,12 +52,14 @@ def compare_links(context: TaskContext, task: ResolveTask) -> ResolveResult:
 
 
 def locate_directories(context: TaskContext, task: LocateTask) -> LocateResult:
-    records, flags = read_log(context, task.scan)
-    weights = compute_weights(records).filter(is_in_bitmap(task.fids))
-    flagged_directories = union_bitmaps(
-        flag.directories for flag in flags.values() if flag.fids.intersect(task.fids)
-    )
-    return LocateResult(directories=flagged_directories | to_bitmap(weights["parent_fid"]))
+    directories = BitMap64()
+    for scan in split_scan_task(task.scan):
+        records, flags = read_log(context, scan)
+        weights = compute_weights(records).filter(is_in_bitmap(task.fids))
+        directories |= to_bitmap(weights["parent_fid"]) | union_bitmaps(
+            flag.directories for flag in flags.values() if flag.fids.intersect(task.fids)
+        )
+    return LocateResult(directories=directories)
 
 
 def _read_snapshot_links(

@@ -12,10 +12,10 @@ from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.flags import compare_links, locate_directories
 from fidsync.sender.tasks.inodes import copy_inodes
 from fidsync.sender.tasks.links import check_links
-from fidsync.sender.tasks.log_scan import list_directories, scan_segment
+from fidsync.sender.tasks.log_scan import list_directories, scan_segments
 
 HANDLERS: dict[type, Callable[[TaskContext, Any], TaskResult]] = {
-    messages.ScanTask: scan_segment,
+    messages.ScanTask: scan_segments,
     messages.ListTask: list_directories,
     messages.LinkTask: check_links,
     messages.ResolveTask: compare_links,

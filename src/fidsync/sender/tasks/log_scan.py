@@ -15,9 +15,9 @@ from fidsync.changelog.dirty import (
     union_dirty_sets,
 )
 from fidsync.changelog.indexes import IndexRange
-from fidsync.changelog.merge import MissingRecordsError, compute_weights
+from fidsync.changelog.merge import MissingRecordsError, compute_weights, sum_weights
 from fidsync.control.flags import SummaryStore, find_covered_end
-from fidsync.control.segments import read_segment
+from fidsync.control.segments import read_segment, split_range
 from fidsync.protocol.frames import encode_frame
 from fidsync.protocol.receiver import select_sample_keys
 from fidsync.protocol.tasks import ListResult, ListTask, ScanResult, ScanTask
@@ -31,9 +31,39 @@ from fidsync.source_errors import SnapshotMissingError, UnknownServerError, Unre
 _MAX_BUFFERED_ROWS = 500_000
 
 
-def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
-    records, flags = read_log(context, task)
+def scan_segments(context: TaskContext, task: ScanTask) -> ScanResult:
     context.counters["record_count"] += task.segment.end - task.segment.start
+    results, frames = [], []
+    for segment_task in split_scan_task(task):
+        records, flags = read_log(context, segment_task)
+        results.append(_collect_fids(task, records, flags))
+        frames.append(compute_weights(records))
+    result = ScanResult().merge_results(results)
+    weights = sum_weights(pl.concat(frames)) if len(frames) > 1 else frames[0]
+    encoded_frames = []
+    # Only stored objects pass the admission queue, which enforces the limit.
+    if task.may_return_weights and not context.backup.has_bandwidth_limit:
+        encoded_frames = [encode_frame(weights)] if len(weights) else []
+    else:
+        context.write_rows(WEIGHTS, weights)
+    return replace(
+        result,
+        runs=context.runs,
+        stats=context.stats,
+        sample_keys=select_sample_keys(weights),
+        weights=encoded_frames,
+        dirty_sets=[union_dirty_sets(result.dirty_sets)],
+    )
+
+
+def split_scan_task(task: ScanTask) -> list[ScanTask]:
+    """Return one task per segment, which bounds the records that are read at once."""
+    return [replace(task, segment=segment) for segment in split_range(task.segment)]
+
+
+def _collect_fids(
+    task: ScanTask, records: pl.DataFrame, flags: dict[IndexRange, DirtySet]
+) -> ScanResult:
     dirty_sets = [compute_dirty_set(records)]
     recheck_fids = list_record_fids(records.filter(pl.col("index") > task.recheck_index))
     recently_written_fids = list_written_fids(records, task.write_back_index)
@@ -51,19 +81,8 @@ def scan_segment(context: TaskContext, task: ScanTask) -> ScanResult:
             recently_written_fids |= flagged.written
         flagged_directories |= flagged.directories
         dirty_sets.append(flagged)
-    dirty = union_dirty_sets(dirty_sets)
-    weights, frames = compute_weights(records), []
-    # Only stored objects pass the admission queue, which enforces the limit.
-    if task.may_return_weights and not context.backup.has_bandwidth_limit:
-        frames = [encode_frame(weights)] if len(weights) else []
-    else:
-        context.write_rows(WEIGHTS, weights)
     return ScanResult(
-        runs=context.runs,
-        stats=context.stats,
-        sample_keys=select_sample_keys(weights),
-        weights=frames,
-        dirty_sets=[dirty],
+        dirty_sets=dirty_sets,
         flagged_directories=flagged_directories,
         recheck_fids=recheck_fids,
         straddled_fids=straddled_fids,

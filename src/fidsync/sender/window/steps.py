@@ -59,7 +59,9 @@ from fidsync.sender.window.weights import create_merge_tasks
 _DIRECTORIES_PER_TASK = (16, 2048)
 _WEIGHTS_PER_TASK = (16_384, 500_000)
 _INODES_PER_TASK = (2048, 25_000)
-_BUFFERED_RESULTS_PER_SLOT = 4  # While an earlier task is still running.
+_SCANNED_RECORDS_PER_SLOT = 1_000_000  # For each segment of a task, so that each slot has five.
+_MAX_SEGMENTS_PER_TASK = 6
+_BUFFERED_RESULTS_PER_SLOT = 2  # While an earlier task is still running.
 # The weights of a smaller window pass through the coordinator, which saves a round of the store.
 _MAX_FORWARDED_RECORD_COUNT = 1_000_000
 _MIN_CATCH_UP_RECORD_COUNT = 10_000_000
@@ -162,12 +164,15 @@ class WindowSteps:
         index_ranges = map(IndexRange, self.plan.start_indexes, cut.indexes)
         boot_ids = cut.boot_ids or [""] * len(cut.indexes)
         is_small = self.record_count <= _MAX_FORWARDED_RECORD_COUNT
+        # The coordinator unites the dirty sets of all tasks, so those of a catch-up unite theirs.
+        segment_count = self.record_count // (self.plan.task_slot_count * _SCANNED_RECORDS_PER_SLOT)
+        segment_count = min(max(segment_count, 1), _MAX_SEGMENTS_PER_TASK)
         tasks = [
             ScanTask(self.window, shard_name, segment, indexes, recheck_index, boot_id, is_small)
             for shard_name, indexes, recheck_index, boot_id in zip(
                 cut.shard_names, index_ranges, cut.recheck_indexes, boot_ids, strict=True
             )
-            for segment in split_range(indexes)
+            for segment in split_range(indexes, segment_count)
         ]
         if write_back := self.plan.write_back:
             tasks = [
