@@ -10,6 +10,7 @@ from fidsync.repository.format.manifest import WindowStats
 from fidsync.rpc.protocol import Request
 from fidsync.sender.admission import AdmissionQueue
 from fidsync.sender.coordinator import dispatcher
+from fidsync.sender.window import saved_results
 from tests.support.waiting import wait_until
 
 
@@ -37,7 +38,7 @@ def run_tasks(objects, execute_task, put_object=None):
 
 
 def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):
-    monkeypatch.setattr(dispatcher, "_MIN_SAVED_WINDOW_SECONDS", 0)
+    monkeypatch.setattr(saved_results, "_MIN_SAVED_WINDOW_SECONDS", 0)
     objects, executed = {}, []
     run_tasks(objects, lambda _: None)
     wait_until(lambda: len(objects) == len(TASKS))
@@ -48,17 +49,18 @@ def test_successor_repeats_only_tasks_without_intact_result(monkeypatch):
     assert len(executed) == 2
 
 
-def test_one_thread_saves_the_results_while_the_link_stalls(monkeypatch):
+def test_few_threads_save_the_results_while_the_link_stalls(monkeypatch):
     def put_object(*_arguments):
         link_is_up.wait()
         threads.append(threading.current_thread())
 
-    monkeypatch.setattr(dispatcher, "_MIN_SAVED_WINDOW_SECONDS", 0)
+    monkeypatch.setattr(saved_results, "_MIN_SAVED_WINDOW_SECONDS", 0)
+    monkeypatch.setattr(saved_results, "_CONCURRENT_SAVE_COUNT", 2)
     link_is_up, threads = threading.Event(), []
     run_tasks({}, lambda _: None, put_object)
     link_is_up.set()
     wait_until(lambda: len(threads) == len(TASKS))
-    assert len(set(threads)) == 1
+    assert len(set(threads)) == 2
 
 
 def test_task_error_ends_step():
