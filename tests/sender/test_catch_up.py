@@ -9,7 +9,7 @@ import polars as pl
 import pytest
 from pyroaring import BitMap64
 
-from fidsync.changelog.fid import slice_fids, split_fids
+from fidsync.changelog.fid import split_fids
 from fidsync.changelog.indexes import IndexRange
 from fidsync.changelog.merge import sum_weights
 from fidsync.protocol.receiver import MergeTask, WeightsResult, select_sample_keys
@@ -35,7 +35,7 @@ def test_parts_of_a_fid_set_equal_those_of_its_list(max_fid):
     assert list(map(list, split_fids(fids, 999))) == [
         values[start : start + 999] for start in range(0, len(values), 999)
     ]
-    assert list(slice_fids(fids, values[10], values[500])) == values[10:501]
+    assert not split_fids(BitMap64(), 999)
 
 
 def write_weight_runs(repository, key_ranges):

@@ -16,7 +16,6 @@ OBJECT_ID_BITS = 20
 SEQUENCE_BITS = 63 - OBJECT_ID_BITS
 
 _SPREAD_RANGE_COUNT = 16
-_MAX_MASKED_FID_DISTANCE = 8192  # The mean between adjacent FIDs of a slice.
 
 
 class InvalidFidError(FidsyncError):
@@ -74,29 +73,21 @@ def take_spread_fids(fids: BitMap64, count: int) -> BitMap64:
 def slice_fids(fids: BitMap64, first_fid: int, last_fid: int) -> BitMap64:
     """Return those of `fids` within the inclusive bounds."""
     start, end = fids.rank(first_fid) - (first_fid in fids), fids.rank(last_fid)
-    return _slice_by_rank(fids, start, end) if start < end else BitMap64()
+    return fids[start:end] if start < end else BitMap64()
 
 
 def split_fids(fids: BitMap64, part_size: int) -> list[BitMap64]:
-    """Return consecutive parts of `part_size` FIDs. The last can be smaller."""
-    count = len(fids)
-    return [
-        _slice_by_rank(fids, start, min(start + part_size, count))
-        for start in range(0, count, part_size)
-    ]
+    """Return consecutive parts of `part_size` FIDs. The last can be smaller.
 
-
-def _slice_by_rank(fids: BitMap64, start: int, end: int) -> BitMap64:
-    """A slice costs time per FID, and an intersection with a range per 65,536 possible FIDs."""
-    first_fid, last_fid = fids[start], fids[end - 1]
-    if last_fid - first_fid > (end - start) * _MAX_MASKED_FID_DISTANCE:
-        part = fids[start:end]
-    else:
-        part = BitMap64()
-        part.add_range(first_fid, last_fid + 1)
-        part &= fids
-    part.run_optimize()
-    return part
+    Halving costs time per container of the bitmap. A slice costs time per FID, and finding its
+    bounds costs time per preceding container.
+    """
+    if (part_count := -(-len(fids) // part_size)) <= 1:
+        (part := fids.copy()).run_optimize()
+        return [part] * part_count
+    first_half = fids.copy()
+    first_half.remove_range(fids[part_count // 2 * part_size], fids.max() + 1)
+    return [*split_fids(first_half, part_size), *split_fids(fids - first_half, part_size)]
 
 
 def default_to_empty() -> BitMap64:
