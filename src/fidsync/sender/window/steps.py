@@ -105,6 +105,7 @@ class WindowSteps:
     executor: Executor
     base_clock_ns: int
     read_runs: BitMap64 = dataclasses.field(default_factory=BitMap64)  # See `BaseReads`.
+    early_scan: ScanResult | None = None  # The result of `scan_logs`, if that has already run.
 
     @property
     def window(self) -> WindowId:
@@ -185,6 +186,8 @@ class WindowSteps:
 
     def scan_logs(self) -> ScanResult:
         """Return a result with exactly one dirty set."""
+        if self.early_scan:
+            return self.early_scan
         tasks, dirty = self.create_scan_tasks(), union_dirty_sets([])
 
         def take_dirty_sets(result: ScanResult) -> ScanResult:
