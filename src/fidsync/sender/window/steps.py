@@ -364,7 +364,7 @@ class WindowSteps:
             parts = self._partition_fids(fids & large_fids, (1, 1))
             parts += self._partition_fids(fids - large_fids, _DIRECTORIES_PER_TASK)
             list_tasks = [ListTask(self.window, part, dangling_fids) for part in parts]
-            listing = ListResult().merge_results(self.collect_results(list_tasks))
+            listing = ListResult().merge_results(self.stream_results(list_tasks, len(parts)))
             if not listing.unlistable_fids:
                 break
             unlistable_fids |= listing.unlistable_fids
@@ -378,7 +378,7 @@ class WindowSteps:
         weights = self.merge_weight_runs(listing, BitMap64())
         tasks = self.create_reduce_tasks(weights, BitMap64(), directories - listing.unlistable_fids)
         entries = ReduceResult(stats=listing.stats)
-        entries = entries.merge_results(self.collect_results(tasks))
+        entries = entries.merge_results(self.stream_results(tasks, len(tasks)))
         return entries, listing
 
     def _partition_fids(self, fids: BitMap64, size_limits: tuple[int, int]) -> list[BitMap64]:
