@@ -1,6 +1,7 @@
 """The order of a window's tasks, and when a backfill job follows, in the simulation."""
 
 import contextlib
+import itertools
 from unittest import mock
 
 import polars as pl
@@ -160,3 +161,23 @@ def test_burst_after_a_fast_window_keeps_the_budget(simulation):
     start_seconds = simulation.clock.read_seconds()
     assert not simulation.run_cycle().last_point.is_complete
     assert simulation.clock.read_seconds() - start_seconds < 5
+
+
+@pytest.mark.parametrize("simulation", [{"window_budget_seconds": 3}], indirect=True)
+@pytest.mark.parametrize(
+    ("stalled_indexes", "is_complete"), [({15}, True), ({2}, False), ({12, 14}, False)]
+)
+def test_stall_renews_the_budget_once_for_a_short_rest(simulation, stalled_indexes, is_complete):
+    def execute_task(original, executor, task):
+        if isinstance(task, ChunkTask) and next(indexes) in stalled_indexes:
+            simulation.clock.advance_time(20)
+        return original(executor, task)
+
+    indexes, simulation._executor.seconds_per_pack = itertools.count(), 0.01
+    write_blocks(simulation, "previous", data_seed=1, block_count=20)
+    simulation.run_cycle()
+    write_blocks(simulation, "file", data_seed=2, block_count=20)
+    with patch_function(LocalExecutor, "_execute_task", execute_task):
+        assert simulation.run_cycle().last_point.is_complete == is_complete
+    simulation.finish_replication()
+    assert not simulation.find_violations()

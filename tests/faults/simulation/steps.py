@@ -189,7 +189,11 @@ class Simulation:
 
     def run_cycle(self):
         """Replicate one whole window, and return the manifest."""
-        self._start_coroutine(self._coordinator.run_cycle).run_steps(UNTIL_END)
+        coordinator = self._coordinator
+        # A script expects a cut after its changes, and not one from beside the last publication.
+        while self._has_background_commits and getattr(coordinator._reservation, "next_cut", None):
+            self._start_coroutine(coordinator.run_cycle).run_steps(UNTIL_END)
+        self._start_coroutine(coordinator.run_cycle).run_steps(UNTIL_END)
         self._reader.read_new_points()
         return self._repository.read_manifest()
 

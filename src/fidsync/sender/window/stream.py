@@ -52,6 +52,7 @@ class SpanStream:
         self._start_time = math.inf  # Of the first chunk task.
         self._remaining_seconds = budget.data_seconds
         self._deadline = math.inf
+        self._is_renewed = False
         self._rate = budget.data_rate or DataRate()
         self._previous_rate = self._rate.bytes_per_second
 
@@ -141,6 +142,8 @@ class SpanStream:
             seconds = self._remaining_seconds if queued_bytes >= _MIN_TASK_BYTES else 0
         else:
             seconds = self._extend_deadline(now) - now
+        if seconds <= 0 and queued_bytes:
+            seconds = self._renew_budget(now)
         if seconds <= 0 or not queued_bytes:
             return None
         # The last tasks shrink, so that all senders finish together.
@@ -161,6 +164,8 @@ class SpanStream:
 
     def _extend_deadline(self, now: float) -> float:
         """A job would cost a publication and two commits, and then share the link with windows."""
+        if self._is_renewed:
+            return self._deadline
         late_deadline = self._deadline + self._budget.extension_seconds
         start_time = min(self._start_time, now)
         capacity_seconds = late_deadline - start_time
@@ -171,6 +176,18 @@ class SpanStream:
         if now < self._deadline and self._added_bytes < self._previous_rate * capacity_seconds:
             return min(late_deadline, now + self._budget.data_seconds)
         return self._deadline
+
+    def _renew_budget(self, now: float) -> float:
+        """Return the seconds for a short rest. A stall can have spent the budget without sending.
+
+        Deferring that rest would delay the next complete point by a job and two windows.
+        """
+        seconds, rest_bytes = self._budget.data_seconds, self._added_bytes - self._copied_bytes
+        is_short = rest_bytes < min(self._copied_bytes, self._previous_rate * seconds / 2)
+        if self._is_renewed or self._budget.has_job or not is_short:
+            return 0
+        self._is_renewed, self._deadline = True, now + seconds
+        return seconds
 
     def _finish_task(self, task: ChunkTask, result: ChunkResult) -> None:
         self._running_count -= 1
