@@ -80,3 +80,19 @@ def test_webhook_url_with_credentials_is_refused():
 def test_error_for_a_refused_pattern_names_its_key(key):
     with pytest.raises(ConfigurationError, match=f"paths.{key}: pattern"):
         PathsConfig(**{key: ["***"]})
+
+
+@pytest.mark.parametrize(
+    ("tables", "expected_message"),
+    [
+        (['name = "a"\npath = "/a"', 'name = "a"\npath = "/b"'], "2 datasets have the name 'a'"),
+        (['name = "a"\npath = "a"'], "'a' must be absolute"),
+        (['name = "a"\npath = "/a/../b"'], "without `..`"),
+        (['name = "a\\nb"\npath = "/a"'], "unprintable"),
+        (['name = "a"\npath = "/a"\nmax_age_seconds = 0'], r"datasets\[0\].max_age_seconds"),
+        ([f'name = "{index}"\npath = "/a"' for index in range(1001)], "length <= 1000"),
+    ],
+)
+def test_invalid_dataset_is_refused(tmp_path, tables, expected_message):
+    with pytest.raises(ConfigurationError, match=expected_message):
+        load_text(tmp_path, TEXT + "".join(f"[[datasets]]\n{table}\n" for table in tables))

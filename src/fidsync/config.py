@@ -34,6 +34,7 @@ _EXPLANATIONS = {
 
 KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
 MAX_BASE_FILE_COUNT = 10_000_000_000
+MAX_DATASET_COUNT = 1000
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
 
 # A relative value of these keys starts at the directory of the configuration file.
@@ -211,6 +212,18 @@ class MonitoringConfig(Section, frozen=True):
             raise ConfigurationError("webhook_url must not contain a user name or a password")
 
 
+class DatasetConfig(Section, frozen=True):
+    name: Annotated[str, msgspec.Meta(min_length=1, max_length=100)]
+    path: Annotated[str, msgspec.Meta(max_length=4096)]  # Within the source.
+    max_age_seconds: Seconds | None = None  # By default, `monitoring.max_point_age_seconds`.
+
+    def __post_init__(self) -> None:
+        if not self.name.isprintable():
+            raise ConfigurationError(f"dataset name {self.name!r} has an unprintable character")
+        if not self.path.startswith("/") or ".." in self.path.split("/"):
+            raise ConfigurationError(f"dataset path {self.path!r} must be absolute, without `..`")
+
+
 class Config(Section, frozen=True):
     repository: str
     source: SimulatorConfig | LustreConfig
@@ -225,8 +238,12 @@ class Config(Section, frozen=True):
     retention: RetentionConfig = RetentionConfig()
     scrub: ScrubConfig = ScrubConfig()
     monitoring: MonitoringConfig = MonitoringConfig()
+    datasets: Annotated[list[DatasetConfig], msgspec.Meta(max_length=MAX_DATASET_COUNT)] = []
 
     def __post_init__(self) -> None:
+        for name, dataset_count in Counter(dataset.name for dataset in self.datasets).items():
+            if dataset_count > 1:
+                raise ConfigurationError(f"{dataset_count} datasets have the name {name!r}")
         nodes = self.list_nodes()
         for key in ("name", "address"):
             for value, node_count in Counter(getattr(node, key) for node in nodes).items():
