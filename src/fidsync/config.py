@@ -11,6 +11,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 
 from fidsync.errors import ConfigurationError
+from fidsync.hosts import expand_hosts
 from fidsync.patterns import validate_patterns
 from fidsync.shards import format_shard_name
 from fidsync.text import parse_duration
@@ -32,13 +33,23 @@ _EXPLANATIONS = {
     " - at `$.source.type`": '; expected "lustre" or "simulator" - at `$.source.type`',
 }
 
+CONFIG_VARIABLE = "FIDSYNC_CONFIG"
 KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
 MAX_BASE_FILE_COUNT = 10_000_000_000
 MAX_DATASET_COUNT = 1000
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
 
+# The lists of nodes, each with the port of a table that has `hosts`.
+_DEFAULT_PORTS = {
+    "metadata_servers": 7100,
+    "storage_servers": 7200,
+    "agents": 7300,
+    "senders": 7400,
+    "receivers": 7500,
+}
+
 # A relative value of these keys starts at the directory of the configuration file.
-_PATH_KEYS = {
+PATH_KEYS = {
     "repository",
     "ca_file",
     "certificate_file",
@@ -314,12 +325,45 @@ def read_settings(path: Path) -> dict[str, Any]:
 
 def parse_config(settings: dict[str, Any], path: Path) -> Config:
     try:
-        return msgspec.convert(_normalize_values(settings, path.absolute().parent), Config)
+        settings = _normalize_values(expand_host_tables(settings), path.absolute().parent)
+        return msgspec.convert(settings, Config)
     except (msgspec.ValidationError, ConfigurationError) as error:
         message = str(error)
         for text, explanation in _EXPLANATIONS.items():
             message = message.replace(text, explanation)
         raise ConfigurationError(f"configuration {path} is invalid: {message}") from error
+
+
+def expand_host_tables(settings: dict[str, Any]) -> dict[str, Any]:
+    """Return `settings` with one table per host in place of each table that has `hosts`."""
+    expanded = dict(settings)
+    for key, value in settings.items():
+        if key == "source" and isinstance(value, dict):
+            expanded[key] = expand_host_tables(value)
+        elif key in _DEFAULT_PORTS and isinstance(value, list):
+            expanded[key] = [node for table in value for node in _expand_table(key, table)]
+    return expanded
+
+
+def _expand_table(list_key: str, table: Any) -> list[Any]:
+    if not isinstance(table, dict) or "hosts" not in table:
+        return [table]
+    if "port" in table and "address" in table:
+        raise ConfigurationError(f"a table of {list_key} has both port and address; keep one")
+    template = dict(table)
+    hosts, port = template.pop("hosts"), template.pop("port", _DEFAULT_PORTS[list_key])
+    if not isinstance(hosts, str):
+        raise ConfigurationError(f'{list_key}.hosts must be a string, such as "oss[001-400]"')
+    if type(port) is not int or not 0 < port <= 65535:
+        raise ConfigurationError(f"{list_key}.port {port!r} is not an integer from 1 to 65535")
+    template = {"name": "{host}", "address": f"{{host}}:{port}"} | template
+    return [
+        {
+            key: value.replace("{host}", host) if isinstance(value, str) else value
+            for key, value in template.items()
+        }
+        for host in expand_hosts(hosts)
+    ]
 
 
 def resolve_location(location: str, base_directory: Path) -> str:
@@ -335,8 +379,9 @@ def _normalize_values(value: Any, base_directory: Path, key: str = "") -> Any:
     if isinstance(value, list):
         return [_normalize_values(item, base_directory, key) for item in value]
     if isinstance(value, str) and "\0" in value:
-        raise ConfigurationError(f"{key} {value!r} contains a NUL character")
-    if isinstance(value, str) and key in _PATH_KEYS:
+        subject = key if key == "webhook_url" else f"{key} {value!r}"  # That URL is a secret.
+        raise ConfigurationError(f"{subject} contains a NUL character")
+    if isinstance(value, str) and key in PATH_KEYS:
         return resolve_location(value, base_directory)
     if isinstance(value, str) and key.endswith("_seconds"):
         try:

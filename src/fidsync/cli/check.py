@@ -1,12 +1,15 @@
+from collections import defaultdict
+from collections.abc import Iterator
 from typing import Annotated
 
 import typer
 
 from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import ExitCode, print_json, print_table
-from fidsync.config import export_key_file, parse_config, read_settings
-from fidsync.deployment.checks import Site, check_deployment, has_error
+from fidsync.config import Config, export_key_file, parse_config, read_settings
+from fidsync.deployment.checks import Finding, Site, check_deployment, has_error
 from fidsync.errors import ConfigurationError
+from fidsync.hosts import fold_messages
 
 
 def run_command(
@@ -39,11 +42,20 @@ def run_command(
     if as_json:
         print_json(findings)
     else:
-        rows: list[tuple[str, str, str]] = []
-        for finding in findings:
-            rows.append((finding.result, finding.subject, finding.description))
-            if finding.remedy:
-                rows.append(("", "", f"Remedy: {finding.remedy}"))
-        print_table(["RESULT", "SUBJECT", "DESCRIPTION"], rows)
+        print_table(["RESULT", "SUBJECT", "DESCRIPTION"], _format_rows(findings, config))
     if has_error(findings):
         raise typer.Exit(ExitCode.PROBLEM_FOUND)
+
+
+def _format_rows(findings: list[Finding], config: Config) -> Iterator[tuple[str, str, str]]:
+    """Nodes with the same result share a row."""
+    node_names = {node.name for node in config.list_nodes()}
+    groups = defaultdict[tuple[str, str | None, int | None], list[tuple[str, str]]](list)
+    for index, finding in enumerate(findings):
+        key = finding.result, finding.remedy, None if finding.subject in node_names else index
+        groups[key].append((finding.subject, finding.description))
+    for (result, remedy, _), messages in groups.items():
+        for subject, description in fold_messages(messages):
+            yield result, subject, description
+            if remedy:
+                yield "", "", f"Remedy: {remedy}"

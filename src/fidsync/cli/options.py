@@ -5,9 +5,12 @@ from typing import Annotated
 
 import typer
 
-ConfigOption = Annotated[
-    Path, typer.Option("--config", "-c", metavar="FILE", help="The TOML configuration.")
-]
+from fidsync.config import CONFIG_VARIABLE
+
+CONFIG_OPTION = typer.Option(
+    "--config", "-c", metavar="FILE", envvar=CONFIG_VARIABLE, help="The TOML configuration."
+)
+ConfigOption = Annotated[Path, CONFIG_OPTION]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON document.")]
 NameOption = Annotated[
     str, typer.Option("--name", metavar="NAME", help="The node's name in the configuration.")

@@ -14,6 +14,7 @@ from rich.console import Console
 from rich.progress import Progress
 
 from fidsync.changelog.fid import format_fid
+from fidsync.cli.options import CONFIG_OPTION
 from fidsync.cli.output import print_warning
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
@@ -27,9 +28,7 @@ from fidsync.text import quote_path
 
 _MAX_LISTED_PATH_COUNT = 20
 
-OptionalConfigOption = Annotated[
-    Path | None, typer.Option("--config", "-c", metavar="FILE", help="The TOML configuration.")
-]
+OptionalConfigOption = Annotated[Path | None, CONFIG_OPTION]
 RepositoryOption = Annotated[
     str | None,
     typer.Option(

@@ -31,6 +31,7 @@ from fidsync.config import (
     SimulatorConfig,
     SimulatorNodeConfig,
     TlsConfig,
+    expand_host_tables,
     load_config,
     parse_config,
     read_settings,
@@ -71,7 +72,7 @@ class LocalCluster:
                 for node in self.load_config().list_nodes()
                 for key in ADDRESS_KEYS
             }
-            old_settings = read_settings(self.config_path)
+            old_settings = expand_host_tables(read_settings(self.config_path))
             addresses = find_free_addresses(reserved_addresses)
             settings = apply_options(self.directory, old_settings, options, addresses)
             if settings == old_settings:
