@@ -141,6 +141,20 @@ class ServerPool:
         self._has_watchdog = False
         self._lock = threading.Lock()
 
+    def set_clients(
+        self, clients: Mapping[str, Client], coordinator_name: str, caller_index: int | None = None
+    ) -> None:
+        """Replace the nodes. One with an unchanged address keeps its connections and its state."""
+        old_nodes = {(name, node.client.address): node for name, node in self._nodes.items()}
+        self._nodes = {
+            name: old_nodes.pop((name, client.address), None) or _Node(name, client)
+            for name, client in clients.items()
+        }
+        self._coordinator = self._nodes[coordinator_name].client
+        self._caller_index = caller_index
+        for node in old_nodes.values():
+            node.omission_time = time.monotonic()  # Its running calls get duplicates.
+
     def set_members(self, members: Iterable[Member]) -> None:
         """Apply the list of healthy nodes. An empty one omits none."""
         workers = {member.name: member.workers for member in members if member.name in self._nodes}

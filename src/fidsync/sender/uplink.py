@@ -29,6 +29,13 @@ _RETRY_INTERVAL_SECONDS = 0.05
 _MAX_THREAD_COUNT = 1024  # Never reached: a submitted function can wait for others.
 
 
+def _connect_receivers(config: Config) -> dict[str, Client]:
+    return {
+        node.name: Client(node.address, config.primary_tls, compresses_messages=True)
+        for node in config.receivers
+    }
+
+
 class Uplink:
     """Thread-safe. Calls wait for a link outage to end, so tasks keep their progress."""
 
@@ -37,10 +44,7 @@ class Uplink:
     ) -> None:
         """`process_index` numbers the workers of all senders."""
         self.receivers = ServerPool(
-            {
-                node.name: Client(node.address, config.primary_tls, compresses_messages=True)
-                for node in config.receivers
-            },
+            _connect_receivers(config),
             server_errors=(UnreachableError, StoreError),
             coordinator_name=config.receivers[0].name if config.receivers else None,  # The leader.
             caller_index=process_index,
@@ -58,6 +62,10 @@ class Uplink:
     @property
     def has_bandwidth_limit(self) -> bool:
         return bool(self.queue.max_bytes_per_second)
+
+    def set_receivers(self, config: Config, process_index: int | None = None) -> None:
+        leader_name = config.receivers[0].name
+        self.receivers.set_clients(_connect_receivers(config), leader_name, process_index)
 
     def find_owner(self, range_index: int) -> object:
         return self.receivers.find_owner(Lane.TASK, range_index)

@@ -61,7 +61,7 @@ class JobSupervisor:
         count_processes: Callable[[], int],
     ) -> None:
         self.error: str | None = None
-        self._config = config
+        self.config = config
         self._source = source
         self._uplink = uplink
         self._create_executor = create_executor
@@ -104,8 +104,8 @@ class JobSupervisor:
             job.snapshot_name not in snapshot_names
             or (running and isinstance(running.error, _JOB_ERRORS))
             or state.complete_point_id > job.point_id
-            or job.exclude_patterns != self._config.paths.exclude
-            or age_seconds > self._config.replication.max_backfill_seconds
+            or job.exclude_patterns != self.config.paths.exclude
+            or age_seconds > self.config.replication.max_backfill_seconds
             or (
                 age_seconds > _FULL_SOURCE_JOB_SECONDS
                 and self._source.get_free_fraction() < _MIN_FREE_FRACTION
@@ -130,7 +130,7 @@ class JobSupervisor:
             running.predecessor_bytes + running.job.sent_bytes,
             running.window_bytes,
             time.monotonic() - running.start_time,
-            self._config.monitoring.max_point_age_seconds,
+            self.config.monitoring.max_point_age_seconds,
         )
 
     def advance_job(self, state: ReplicationState) -> ReplicationState:
@@ -160,7 +160,7 @@ class JobSupervisor:
         Jobs would otherwise prefer the cuts between the deletion of a checkpoint and its rewrite.
         """
         elapsed_seconds = time.monotonic() - running.start_time
-        running.may_advance &= elapsed_seconds < self._config.monitoring.max_point_age_seconds
+        running.may_advance &= elapsed_seconds < self.config.monitoring.max_point_age_seconds
         if not running.may_advance or point_id == job.point_id:
             return False
         # In the other order, a batch that commits between the calls would look like a saving.

@@ -96,12 +96,16 @@ class Coordinator:
         create_executor: Callable[[int, bool], Executor],
         create_job_executor: Callable[[int, bool], Executor],
         count_processes: Callable[[], int],
+        sync_requests: SyncRequests | None = None,
     ) -> None:
-        """`count_processes` returns among how many processes the work is divided."""
+        """`count_processes` returns among how many processes the work is divided.
+
+        `sync_requests` are those of the coordinator that this one replaces in the same process.
+        """
         self.index_history = IndexHistory(
             source, config.replication.consumer, config.source.write_back_seconds
         )
-        self.sync_requests = SyncRequests(self.index_history.flush_seconds)
+        self.sync_requests = sync_requests or SyncRequests(self.index_history.flush_seconds)
         self.controller = SourceController(source, config.replication)
         self.jobs = JobSupervisor(
             config,
@@ -123,6 +127,10 @@ class Coordinator:
         self._reservation: _Reservation | None = None
         self._confirmation_seconds = 0.0  # Of the last one.
         self._data_rate = DataRate()
+
+    def set_config(self, config: Config) -> None:
+        """Call between cycles, so that no plan has other path rules than the job beside it."""
+        self._config = self.jobs.config = config
 
     def run_cycle(self) -> None:
         self.controller.register_consumer()

@@ -9,6 +9,8 @@ from fidsync.control.state import LeaseClaim
 from fidsync.rpc.membership import LATENCY_FACTOR
 from fidsync.source.register import CasRegister
 
+_NO_HOLDER = ""
+
 
 class Lease:
     """The holder keeps writing new versions. The others take over when the version stalls.
@@ -30,7 +32,8 @@ class Lease:
         get_blocked_seconds: Callable[[], float] = lambda: 0.0,
     ) -> None:
         self._held = threading.Event()
-        self._register = register
+        self.register = register
+        self.holder: str | None = None  # As last read.
         self._node_name = node_name
         self._timeout_seconds = timeout_seconds
         self._is_connected = is_connected  # Must not block, or the lease would expire.
@@ -50,31 +53,39 @@ class Lease:
         self._held.wait()
 
     def renew_or_acquire(self) -> None:
-        version, claim = self._register.read_version()
+        version, claim = self.register.read_version()
+        self.holder = claim.holder if claim else None
         may_preempt = False
         if claim and self._should_preempt(claim):
             # The holder may have renewed during the probe.
             holder = claim.holder
-            version, claim = self._register.read_version()
+            version, claim = self.register.read_version()
             may_preempt = claim is not None and claim.holder == holder and self._is_impaired(claim)
         if version != self._observed_version:
             self._observed_version, self._observation_time = version, time.monotonic()
         is_available = (
             claim is None
-            or claim.holder == self._node_name
+            or claim.holder in (self._node_name, _NO_HOLDER)
             or time.monotonic() - self._observation_time > self._timeout_seconds
             or may_preempt
         )
         own_claim = LeaseClaim(
             self._node_name, self._is_connected(), self._is_slow(), self._get_blocked_seconds()
         )
-        if is_available and self._register.swap_value(version, own_claim):
+        if is_available and self.register.swap_value(version, own_claim):
             self._preemption_time = math.inf
             if claim and claim.holder != self._node_name:
                 self._on_takeover(claim)
             self._held.set()
         else:
             self._held.clear()
+
+    def release(self) -> None:
+        """Let a peer take over at once. The caller must have stopped its renewals."""
+        self._held.clear()
+        version, claim = self.register.read_version()
+        if claim and claim.holder == self._node_name:
+            self.register.swap_value(version, LeaseClaim(_NO_HOLDER, is_connected=True))
 
     def _is_impaired(self, claim: LeaseClaim) -> bool:
         is_blocked = claim.blocked_seconds > self._timeout_seconds / 8
