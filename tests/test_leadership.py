@@ -31,14 +31,16 @@ def serve_as_first_receiver(config, tls, handlers):
 
 def test_server_with_the_primary_certificate_cannot_lead(config):
     """Receivers adopt the leader's clock, which decides what retention prunes."""
-    status = LeaderStatus(leader_index=0, is_healthy=True, sequence=1, clock_ns=1 << 62)
+    status = LeaderStatus(
+        leader_name=config.receivers[0].name, is_healthy=True, sequence=1, clock_ns=1 << 62
+    )
     handlers = {GetLeaderStatus: lambda _: status}
     with serve_as_first_receiver(config, config.backup_tls, handlers) as (_, peers):
         assert peers.find_leader() == status
     with serve_as_first_receiver(config, config.primary_tls, handlers) as (_, peers):
         assert peers.find_leader() is None
         with pytest.raises(UnreachableError, match="certificate of the primary site"):
-            peers.call(0, GetLeaderStatus(), 5)
+            peers.call(status.leader_name, GetLeaderStatus(), 5)
 
 
 def test_leader_claims_merges_on_a_slow_store(config, monkeypatch):
@@ -51,7 +53,9 @@ def test_leader_claims_merges_on_a_slow_store(config, monkeypatch):
     monkeypatch.setattr(leadership, "_MAX_OPERATION_SECONDS", 0.1)
     monkeypatch.setattr(leadership, "CLAIM_TIMEOUT_SECONDS", 0.1)
     handlers = {
-        GetLeaderStatus: lambda _: LeaderStatus(0, is_healthy=True, sequence=1, clock_ns=0),
+        GetLeaderStatus: lambda _: LeaderStatus(
+            "receiver0", is_healthy=True, sequence=1, clock_ns=0
+        ),
         leadership.ClaimMerge: claim_slowly,
     }
     with serve_as_first_receiver(config, config.backup_tls, handlers) as (peers, _):

@@ -297,12 +297,14 @@ def parse_address(address: str) -> tuple[str, int]:
 
 
 def load_config(path: Path) -> Config:
-    """Read the configuration of this process, and export its key file.
+    """Read the configuration of this process, and export its key file."""
+    export_key_file(config := read_config(path))
+    return config
 
-    A host that has only the backup site's key uses it for calls to the primary site too.
-    """
+
+def read_config(path: Path) -> Config:
+    """A host that has only the backup site's key uses it for calls to the primary site too."""
     config = parse_config(read_settings(path), path)
-    export_key_file(config)
     has_primary_key = os.path.exists(config.primary_tls.key_file)
     if not has_primary_key and os.path.exists(config.backup_tls.key_file):
         return msgspec.structs.replace(config, primary_tls=config.backup_tls)

@@ -45,6 +45,7 @@ SAVED_DELETION_COUNT = 100
 IGNORED_STEP_SUFFIXES = (
     "Status",
     "Stats",
+    "Settings",
     "GetMembership",
     "ListLiveObjects",
     "Ping",

@@ -1,16 +1,12 @@
-import contextlib
 import threading
-from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from fidsync import telemetry
 from fidsync.background import ErrorSet
 from fidsync.changelog.indexes import IndexRange
 from fidsync.config import (
     Config,
-    NodeConfig,
     PathsConfig,
     ReplicationConfig,
     SimulatorConfig,
@@ -27,8 +23,6 @@ from fidsync.monitoring.pending import PendingStatus
 from fidsync.monitoring.report import format_status
 from fidsync.monitoring.service import ChangeDetector
 from fidsync.monitoring.status import evaluate_status
-from fidsync.protocol.sender import GetSenderStatus, SenderStatus
-from fidsync.rpc.server import Server
 from fidsync.source.interface import Consumer, LogState
 
 NOW_NS = 10**18
@@ -142,39 +136,6 @@ def test_state_and_alerts(changes, expected_state, expected_alerts):
     assert status.state == expected_state
     assert [alert.name for alert in status.alerts] == expected_alerts.split()
     assert all(alert.message in format_status(status) for alert in status.alerts)
-
-
-@pytest.mark.parametrize(
-    ("changes", "expected_keys"),
-    [
-        ({}, []),
-        ({"paths": PathsConfig(exclude=["*.nc"])}, ["paths.exclude"]),
-        (
-            {"replication": ReplicationConfig(clear_above_cap=False)},
-            ["replication.clear_above_cap"],
-        ),
-    ],
-)
-def test_senders_with_different_settings_are_an_error(tls, changes, expected_keys):
-    def start_sender(name, **settings):
-        settings = {"paths": PathsConfig(), "replication": ReplicationConfig()} | settings
-        status = SenderStatus(False, [], 0, None, telemetry.summarize_load(), **settings)
-        server = Server("127.0.0.1:0", tls, {GetSenderStatus: lambda _: status})
-        stack.callback(server.close)
-        return NodeConfig(name, f"127.0.0.1:{server.port}")
-
-    with contextlib.ExitStack() as stack:
-        source = mock.Mock(shards=[])
-        stack.enter_context(mock.patch.object(observer, "open_source", return_value=source))
-        stack.enter_context(mock.patch.object(observer, "_query_state", return_value=None))
-        senders = [start_sender("sender0"), start_sender("sender1", **changes)]
-        config = replace(CONFIG, senders=senders, primary_tls=tls)
-        observation = observer.Observer(config, 1, senders[0]).observe_sites()
-    alerts = [
-        item for item in evaluate_status(observation, config).alerts if item.name == "node_error"
-    ]
-    assert len(alerts) == len(expected_keys)
-    assert all(key in alerts[0].message for key in expected_keys)
 
 
 def test_backlog_follows_added_and_retired_shards():

@@ -47,17 +47,17 @@ def test_receiver_commits_nothing_until_it_accepts_the_store(config):
 
 def test_maintenance_waits_while_the_store_is_refused(config, monkeypatch):
     Repository.open(config.repository, create=True)
-    for name in ("configure_logging", "run_maintenance", "time"):
+    for name in ("configure_logging", "maintain_repository", "time"):
         monkeypatch.setattr(command, name, mock.Mock())
     command.time.sleep.side_effect = TimeoutError
     with refuse_store(), pytest.raises(TimeoutError):
         command._maintain_repository(config, config.receivers[0], mock.Mock())
-    command.run_maintenance.assert_not_called()
+    command.maintain_repository.assert_not_called()
 
 
 @pytest.mark.parametrize("is_healthy", [False, True])
 def test_receiver_creates_no_repository_beside_that_of_a_healthy_peer(config, is_healthy):
-    status = LeaderStatus(leader_index=1, is_healthy=is_healthy, sequence=5, clock_ns=0)
+    status = LeaderStatus(leader_name="receiver1", is_healthy=is_healthy, sequence=5, clock_ns=0)
     with mock.patch.object(Peers, "call", return_value=status):
         assert create_receiver(config)._initialize_repository() != is_healthy
     assert Path(config.repository).exists() != is_healthy
@@ -68,7 +68,7 @@ def test_unused_repository_is_refused_while_that_of_a_peer_has_a_source(config):
     assert receiver._initialize_repository()
     assert not receiver._compare_with_peers()
     receiver._requests.check_initialization()
-    status = LeaderStatus(1, is_healthy=True, sequence=5, clock_ns=0, has_source=True)
+    status = LeaderStatus("receiver1", is_healthy=True, sequence=5, clock_ns=0, has_source=True)
     with mock.patch.object(Peers, "call", return_value=status):
         assert not receiver._compare_with_peers()
         with pytest.raises(StoreError, match="mounted"):

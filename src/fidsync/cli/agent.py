@@ -7,10 +7,12 @@ import msgspec
 
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import LustreConfig, find_node, load_config
+from fidsync.control.running_config import RunningConfig
 from fidsync.deployment.ownership import require_root_ownership
 from fidsync.errors import ConfigurationError
 from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
+from fidsync.protocol.settings import GetSettings
 from fidsync.rpc.server import Server, reduce_thread_switch_interval
 from fidsync.source.lustre.agent.node import Node
 from fidsync.source.lustre.agent.pools import PoolGuard
@@ -33,5 +35,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     local_node = Node(config.source.file_system)
     pools = PoolGuard(local_node)
     handlers = create_handlers(local_node, pools)
+    settings_handlers = RunningConfig(config_path, config, "agent", name).handlers
+    handlers = {**handlers, GetSettings: settings_handlers[GetSettings]}  # Nothing is reloadable.
     Server(node.listen_address or node.address, config.primary_tls, handlers)
     pools.watch_targets()

@@ -76,11 +76,11 @@ def run_command(
 ) -> None:
     """Create a cluster in DIR, or start its nodes that are down. Returns when they are ready.
 
-    Options that are not given keep their values. A changed option restarts the senders, the
-    receivers and the link. One that changes the simulator restarts its servers too.
+    Options that are not given keep their values. Nodes are added and removed by a reload, without
+    a restart. A lower --shards or --storage-nodes retires the last servers, which must be empty.
 
-    A higher --shards or --storage-nodes adds servers, and a lower one retires the last ones, which
-    must be empty. Clients continue meanwhile, and only the senders restart.
+    Any other changed option restarts the senders, the receivers and the link. One that changes the
+    simulator restarts its servers too.
     """
     durations = {
         "write_back_seconds": write_back,

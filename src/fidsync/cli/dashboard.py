@@ -9,10 +9,10 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import ConfigOption
-from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.dashboard import PASSWORD_VARIABLE, DashboardServer, History
-from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS, StatusReader
+from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS
+from fidsync.monitoring.settings import RunningStatusReader
 
 
 def run_command(
@@ -36,8 +36,7 @@ def run_command(
     On a loopback address, it answers only root, its own user and each --allow-user.
     """
     allowed_uids = list(map(_find_uid, user_names or []))
-    config = load_config(config_path)
-    history = History(StatusReader(config, DEFAULT_FLAG_TIMEOUT_SECONDS))
+    history = History(reader := RunningStatusReader(config_path, DEFAULT_FLAG_TIMEOUT_SECONDS))
     server = DashboardServer(listen, history, allowed_uids)
     if allowed_uids and server.allowed_uids is None:
         raise ConfigurationError(f"--allow-user needs a loopback address, but --listen is {listen}")
@@ -45,7 +44,7 @@ def run_command(
     print(f"Dashboard: http://{listen.rpartition(':')[0]}:{server.server_port}/", flush=True)
     with contextlib.suppress(KeyboardInterrupt):
         while True:
-            time.sleep(config.monitoring.poll_interval_seconds)
+            time.sleep(reader.config.monitoring.poll_interval_seconds)
             history.take_sample()
 
 

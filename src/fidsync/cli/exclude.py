@@ -53,6 +53,6 @@ def _resolve_files(source: Source, files: list[str]) -> BitMap64:
         if is_directory(source, path, fid):
             raise ConfigurationError(
                 f"{os.fsdecode(path)!r} is a directory, and this command excludes only files; "
-                "add it to `exclude` under [paths] in the configuration, and restart the senders"
+                "add it to `exclude` under [paths] in the configuration, and run `fidsync reload`"
             )
     return BitMap64(fids.values())

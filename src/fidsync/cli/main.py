@@ -24,6 +24,7 @@ COMMANDS = {
         "sender": "Run a sender at the primary site.",
         "receiver": "Run a receiver at the backup site.",
         "agent": "Run an agent on a Lustre server.",
+        "reload": "Apply a changed configuration to the running nodes.",
         "detach": "Release the pool of a stopped Lustre target, for its failover.",
     },
     "Replication": {

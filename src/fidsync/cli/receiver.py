@@ -2,12 +2,12 @@
 
 import contextlib
 import functools
-import threading
 import time
 
 from fidsync.background import Backoff, ErrorReporter, ErrorSet, start_loop
 from fidsync.cli.options import ConfigOption, NameOption
-from fidsync.config import Config, NodeConfig, find_node, load_config
+from fidsync.config import Config, NodeConfig, load_config
+from fidsync.control.running_config import RunningConfig
 from fidsync.errors import FidsyncError
 from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.backup import BackupObserver
@@ -15,11 +15,10 @@ from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.processes import BackgroundProcess, raise_descriptor_limit
 from fidsync.receiver.caching import open_cached_store
-from fidsync.receiver.leadership import LeaderClient
+from fidsync.receiver.maintenance import maintain_repository
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
 from fidsync.receiver.worker import ReceiverState, WorkerReport, assign_lanes, serve_requests
-from fidsync.repository.maintenance.runner import run_maintenance
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.encrypted import EncryptedStore
@@ -34,7 +33,8 @@ _MAX_SLOT_CHECK_INTERVAL_SECONDS = 60.0
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
     """Run a receiver at the backup site, in the foreground. It is safe to kill at any time."""
     config = load_config(config_path)
-    node = find_node(config.receivers, name)
+    running = RunningConfig(config_path, config, "receiver", name)
+    node = running.node
     configure_logging(name)
     raise_descriptor_limit()  # Each worker of each sender has its own connections.
     maintenance = BackgroundProcess(
@@ -46,7 +46,8 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     )
     reduce_thread_switch_interval()
     receiver = Receiver(config, node, workers)
-    handlers = start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
+    running.add_listener(receiver.apply_config)
+    handlers = start_monitoring(running, lambda: receiver.leadership.maintenance_totals)
     observer = BackupObserver(receiver.repository, lambda: receiver.leadership.is_leader)
 
     def supervise_maintenance(report_error: ErrorReporter) -> None:
@@ -54,7 +55,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
         _start_slot_repair(receiver, errors)
         maintenance.supervise_process(functools.partial(errors.set_error, ""))
 
-    receiver.run({**handlers, **observer.handlers}, supervise_maintenance)
+    receiver.run({**running.handlers, **handlers, **observer.handlers}, supervise_maintenance)
 
 
 def _start_slot_repair(receiver: Receiver, errors: ErrorSet) -> None:
@@ -96,15 +97,4 @@ def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorRe
             break
         time.sleep(backoff.record_failure())
     repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
-    leader = LeaderClient(repository, peers)
-    run_maintenance(
-        repository,
-        config.retention,
-        peers.own_index,
-        len(config.receivers),
-        threading.Event(),
-        report_error,
-        leader.poll_leadership,
-        leader,
-        config.scrub,
-    )
+    maintain_repository(repository, peers, report_error)

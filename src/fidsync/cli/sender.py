@@ -3,7 +3,8 @@
 import functools
 
 from fidsync.cli.options import ConfigOption, NameOption
-from fidsync.config import Config, NodeConfig, find_node, load_config
+from fidsync.config import Config, NodeConfig, load_config
+from fidsync.control.running_config import RunningConfig
 from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
@@ -19,15 +20,18 @@ from fidsync.source.factory import open_source
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
     """Run a sender at the primary site, in the foreground. It is safe to kill at any time."""
     config = load_config(config_path)
-    node = find_node(config.senders, name)
+    running = RunningConfig(config_path, config, "sender", name)
+    node = running.node
     _prepare_process(node)
     raise_descriptor_limit()  # Each concurrent task has its own connections.
     lanes = [Lane.TASK] * count_workers(node, config.senders + config.receivers)
     workers = WorkerGroup[WorkerReport, SenderState](
         lanes, functools.partial(_run_worker, config, node)
     )
-    monitoring_handlers = start_monitoring(config, node)
-    Sender(config, node, open_source(config), workers).run(monitoring_handlers)
+    sender = Sender(config, node, open_source(config), workers)
+    running.add_listener(sender.apply_config)
+    running.prepare_exit = sender.leave_site
+    sender.run({**running.handlers, **start_monitoring(running)})
 
 
 def _prepare_process(node: NodeConfig) -> None:

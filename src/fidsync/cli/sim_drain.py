@@ -24,6 +24,6 @@ def run_command(
     with closing(Client(node.address, config.primary_tls)) as client:
         client.call(RetireServer() if should_retire else DrainServer())
     if should_retire:
-        print_line(f"{name} is retired. Set `retired = true` for it, and restart the senders.")
+        print_line(f"{name} is retired. Set `retired = true` for it, and run `fidsync reload`.")
     else:
         print_line(f"{name} is draining. Running clients learn that within 5 seconds.")

@@ -13,8 +13,9 @@ from fidsync.cli.output import ExitCode, print_json
 from fidsync.config import load_config
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.model import State
-from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS, StatusReader
+from fidsync.monitoring.reader import DEFAULT_FLAG_TIMEOUT_SECONDS
 from fidsync.monitoring.report import format_status
+from fidsync.monitoring.settings import RunningStatusReader
 
 
 def run_command(
@@ -34,7 +35,7 @@ def run_command(
     if watch and use_json:
         raise ConfigurationError("--json prints one document, so it cannot be used with --watch")
     config = load_config(config_path)
-    reader = StatusReader(config, flag_timeout)
+    reader = RunningStatusReader(config_path, flag_timeout)
     console = Console()
     if watch:
         with contextlib.suppress(KeyboardInterrupt), Live(console=console) as live:

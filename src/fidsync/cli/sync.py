@@ -10,7 +10,7 @@ from fidsync.cli.options import ConfigOption, JsonOption
 from fidsync.cli.output import print_json, print_line
 from fidsync.cli.source_access import is_directory, open_source_state, resolve_target
 from fidsync.config import Config, load_config
-from fidsync.control.client import request_sync
+from fidsync.control.client import fetch_path_rules, request_sync
 from fidsync.errors import ConfigurationError
 from fidsync.patterns import compile_patterns
 from fidsync.repository.query.resolution import normalize_path, split_path
@@ -48,7 +48,7 @@ def run_command(
 
 def _require_replicated_paths(config: Config, paths: list[bytes]) -> None:
     """Refuse a path without waiting for a cut. The receiver checks it again in the point."""
-    root_matcher = compile_patterns(config.paths.exclude)
+    root_matcher = compile_patterns(fetch_path_rules(config).exclude)
     with open_source_state(config) as (source, state):
         excluded_fids = state.read_controls().excluded_fids
         for path in paths:

@@ -13,7 +13,7 @@ import tomli_w
 
 from fidsync.cluster.certificates import create_certificates
 from fidsync.cluster.link import ConfigureLink, GetLinkCounters, LinkCounters, LinkSettings
-from fidsync.cluster.link_node import LinkState, read_link_state
+from fidsync.cluster.link_node import AddRoutes, LinkState, read_link_state
 from fidsync.cluster.process import POLL_INTERVAL_SECONDS, Node, Role, stop_nodes
 from fidsync.cluster.topology import (
     SERVER_KEYS,
@@ -36,6 +36,7 @@ from fidsync.config import (
     parse_config,
     read_settings,
 )
+from fidsync.control.reload import REPLICATOR_ROLES, reload_nodes
 from fidsync.encoding import encode_json
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.files import write_file_atomically
@@ -60,7 +61,7 @@ class LocalCluster:
         self._link_state_path = self.directory / "link.json"
 
     def configure(self, options: ClusterOptions) -> None:
-        """Create the cluster or apply `options` to it. Stops the nodes that a change affects."""
+        """Create the cluster or apply `options` to it. Stops the nodes that need a restart."""
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._lock_directory():
             if not self.config_path.exists():
@@ -82,10 +83,21 @@ class LocalCluster:
             _format_disks(source, {node.name for node in nodes})
             retired_nodes = self._retire_servers(source, nodes)
             old_keys, new_keys = map(_omit_servers, (old_settings, settings))
-            roles = ("sender",) if old_keys == new_keys else ("sender", "link", "receiver")
-            stop_nodes([node for node in nodes if node.role in roles])
+            if _needs_restart(old_keys, new_keys):
+                stop_nodes([node for node in nodes if node.role in ("sender", "link", "receiver")])
             stop_nodes(retired_nodes if old_keys["source"] == new_keys["source"] else nodes)
             self.write_settings(settings)
+            self._reload_nodes(nodes)
+
+    def _reload_nodes(self, old_nodes: list[Node]) -> None:
+        """Stop the removed nodes. If replication runs, start the added ones and make it use them."""
+        nodes = self.list_nodes()
+        old_names, names = ({node.name for node in items} for items in (old_nodes, nodes))
+        stop_nodes([node for node in old_nodes if node.name not in names])
+        running_roles = {node.role for node in nodes if node.get_pid()}
+        if roles := [role for role in REPLICATOR_ROLES if role in running_roles]:
+            self._start_nodes([node for node in nodes if node.name not in old_names])
+            reload_nodes(self.load_config(), roles)  # A stopped node reads the file at its start.
 
     def load_config(self) -> Config:
         self._check_exists()
@@ -152,6 +164,10 @@ class LocalCluster:
                 node.start()
             for node in batch:
                 _wait_until_ready(node, tls)
+        has_new_route = any(node.role == "receiver" for node in stopped_nodes)
+        for node in self.list_nodes() if has_new_route else ():
+            if node.role == "link" and node.get_pid():
+                _call_node(node.listen_address, tls, AddRoutes())
 
     def _retire_servers(self, source: SimulatorConfig, nodes: list[Node]) -> list[Node]:
         """Remove the servers that `source` no longer has from the file system, and return them."""
@@ -228,6 +244,16 @@ def _format_disks(source: SimulatorConfig, existing_names: set[str]) -> None:
 
 def _omit_servers(settings: Settings) -> Settings:
     return settings | {"source": settings["source"] | dict.fromkeys(SERVER_KEYS)}
+
+
+def _needs_restart(old: Settings, new: Settings) -> bool:
+    """A reload can change the numbers of senders and receivers, except from or to zero."""
+    lists = dict.fromkeys(["senders", "receivers"])
+    for key in lists:
+        shorter, longer = sorted([old.get(key, []), new.get(key, [])], key=len)
+        if longer[: len(shorter)] != shorter or bool(longer) != bool(shorter):
+            return True
+    return old | lists != new | lists
 
 
 def _call_node(address: str, tls: TlsConfig, request: Request[ReplyT]) -> ReplyT:

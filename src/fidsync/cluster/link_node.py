@@ -8,8 +8,9 @@ from pathlib import Path
 import msgspec
 
 from fidsync.cluster.link import ConfigureLink, GetLinkCounters, LinkEmulator, LinkSettings
-from fidsync.config import Config, load_config, parse_address
+from fidsync.config import load_config, parse_address
 from fidsync.encoding import decode_json
+from fidsync.rpc.protocol import Request
 from fidsync.rpc.server import Server
 
 
@@ -18,21 +19,31 @@ class LinkState(msgspec.Struct, frozen=True):
     settings: LinkSettings
 
 
+class AddRoutes(Request[None]):
+    """Read the configuration again, for the receivers that were added."""
+
+
 def read_link_state(path: Path) -> LinkState:
     return decode_json(path.read_bytes(), LinkState, str(path))
 
 
-def serve_link(config: Config, state: LinkState) -> None:
+def serve_link(config_path: Path, state: LinkState) -> None:
     """Forward each receiver's `address` to its `listen_address`."""
-    emulator = LinkEmulator(state.settings)
-    for receiver in config.receivers:
-        if receiver.listen_address:
-            listener = socket.create_server(parse_address(receiver.address))
-            emulator.add_route(listener, receiver.listen_address)
+    emulator, routed_addresses = LinkEmulator(state.settings), set[str]()
+
+    def add_routes() -> None:
+        for receiver in load_config(config_path).receivers:
+            if receiver.listen_address and receiver.address not in routed_addresses:
+                listener = socket.create_server(parse_address(receiver.address))
+                emulator.add_route(listener, receiver.listen_address)
+                routed_addresses.add(receiver.address)
+
+    add_routes()
     Server(
         state.control_address,
-        config.primary_tls,
+        load_config(config_path).primary_tls,
         {
+            AddRoutes: lambda _request: add_routes(),
             ConfigureLink: lambda request: emulator.apply_settings(request.settings),
             GetLinkCounters: lambda _request: emulator.get_counters(),
         },
@@ -41,4 +52,4 @@ def serve_link(config: Config, state: LinkState) -> None:
 
 
 if __name__ == "__main__":
-    serve_link(load_config(Path(sys.argv[1])), read_link_state(Path(sys.argv[2])))
+    serve_link(Path(sys.argv[1]), read_link_state(Path(sys.argv[2])))

@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from fidsync.config import Config
+from fidsync.config import Config, PathsConfig
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.protocol.sender import (
     ApplyControls,
@@ -21,6 +21,7 @@ from fidsync.protocol.sender import (
     SyncReply,
     WaitForPaths,
 )
+from fidsync.protocol.settings import GetSettings
 from fidsync.repository.liveness import renew_periodically
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
@@ -71,6 +72,17 @@ def hold_snapshot(config: Config, timeout_seconds: float | None = None) -> Itera
     finally:
         with contextlib.suppress(FidsyncError):
             coordinator.sender.call(CancelSync(request.request_id))
+
+
+def fetch_path_rules(config: Config) -> PathsConfig:
+    """Return those that the coordinator runs with, or those of `config` if none answers."""
+    for node in config.senders:
+        with contextlib.suppress(UnreachableError):
+            client = Client(node.address, config.primary_tls)
+            if client.call(GetSenderStatus()).is_coordinator:
+                values = client.call(GetSettings(includes_details=True)).values
+                return values.paths if values else config.paths
+    return config.paths
 
 
 def apply_controls(config: Config) -> None:

@@ -12,10 +12,13 @@ from functools import partial
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from fidsync.config import Config, LustreConfig, NodeConfig, SimulatorNodeConfig, TlsConfig
+from fidsync.control.survey import Survey, list_differences, survey_nodes
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.protocol.receiver import GetManifest, ReplicationState
+from fidsync.protocol.settings import Role
 from fidsync.repository.commits.publication import check_source
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
@@ -107,12 +110,24 @@ def _ping_node(tls: TlsConfig, node: NodeConfig | SimulatorNodeConfig) -> Findin
     return Finding("ok", node.name, f"replies at {node.address}")
 
 
+def _add_version(ping: Finding, survey: Survey) -> Finding:
+    if settings := survey.settings.get(ping.subject):
+        return replace(ping, description=f"{ping.description}; version {settings.version}")
+    if ping.result == "ok" and (cause := survey.errors.get(ping.subject)):
+        return Finding("error", ping.subject, f"its settings are unknown: {cause}")
+    return ping
+
+
 def _check_services(config: Config, sites: list[Site], tls: TlsConfig) -> Iterator[Finding]:
     nodes = config.list_nodes() if "primary" in sites else config.receivers
     with ThreadPoolExecutor(_CONCURRENT_CALL_COUNT) as executor:
         pings = list(executor.map(partial(_ping_node, tls), nodes))
-    yield from pings
     reachable_names = {ping.subject for ping in pings if ping.result == "ok"}
+    roles: list[Role] = ["sender", "receiver", "agent"] if "primary" in sites else ["receiver"]
+    survey = survey_nodes(config, roles, tls, {n.name for n in nodes} - reachable_names)
+    yield from (_add_version(ping, survey) for ping in pings)
+    for difference in list_differences(survey.settings.values(), config):
+        yield Finding("error", difference.node_name, difference.description, difference.remedy)
 
     manifests: dict[str, Manifest | ReplicationState] = {}
     for node in config.receivers:

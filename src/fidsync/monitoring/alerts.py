@@ -1,6 +1,5 @@
 """The conditions that need an operator's attention, each with its cause. No I/O."""
 
-import itertools
 from collections.abc import Iterator
 
 from rich import filesize
@@ -8,6 +7,7 @@ from rich import filesize
 from fidsync.config import Config
 from fidsync.control.progress import describe_rollback
 from fidsync.errors import FidsyncError, UnrestorableError
+from fidsync.hosts import fold_hosts
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.capacity import estimate_seconds_left
 from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
@@ -54,7 +54,6 @@ def list_alerts(
         *(_check_backup(observation.backup) if observation.backup else ()),
         *_check_capacity(observation, config),
         *_check_nodes(observation),
-        *_check_sender_settings(observation),
         *_check_certificates(observation),
     ]
 
@@ -217,7 +216,7 @@ def _check_missing_data(backup: BackupStatus) -> Iterator[Alert]:
     if names := pending.unavailable_servers:
         yield Alert(
             AlertName.SERVER_UNREACHABLE,
-            f"points are partial until these storage servers answer: {', '.join(names)}",
+            f"points are partial until these storage servers answer: {fold_hosts(names)}",
         )
     if file_count := pending.unreadable_file_count:
         paths = _format_names(list(map(escape_text, pending.unreadable_paths)), file_count)
@@ -266,15 +265,3 @@ def _check_nodes(observation: Observation) -> Iterator[Alert]:
         for error in [] if node.is_coordinator else node.errors:
             is_damage = error.startswith(UnrestorableError.PREFIX)
             yield Alert(AlertName.POINT_DAMAGED if is_damage else name, f"{node.name}: {error}")
-
-
-def _check_sender_settings(observation: Observation) -> Iterator[Alert]:
-    """Any sender can become the coordinator, whose settings then apply."""
-    pairs = itertools.pairwise(observation.sender_settings.items())
-    for (first_name, first), (second_name, second) in pairs:
-        if keys := [key for key in first if first[key] != second[key]]:
-            yield Alert(
-                AlertName.NODE_ERROR,
-                f"{first_name} and {second_name} differ in {', '.join(keys)}; "
-                "restart all senders with the same configuration",
-            )

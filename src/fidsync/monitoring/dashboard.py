@@ -9,17 +9,18 @@ import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
+from typing import Any
 from urllib.parse import urlsplit
 
 import msgspec
 
 from fidsync.config import parse_address
 from fidsync.errors import ConfigurationError
-from fidsync.monitoring.reader import StatusReader
+from fidsync.monitoring.settings import RunningStatusReader
 from fidsync.monitoring.socket_owner import find_peer_uid
 from fidsync.text import escape_text
 
@@ -48,7 +49,7 @@ class Sample(msgspec.Struct, frozen=True):
 class History:
     """The newest status, and one sample per status for the charts. Thread-safe."""
 
-    def __init__(self, reader: StatusReader) -> None:
+    def __init__(self, reader: RunningStatusReader) -> None:
         self._reader = reader
         self._read_time = time.monotonic()
         self._status = status = reader.read_status()
@@ -60,8 +61,8 @@ class History:
         read_time, wall_time = time.monotonic(), time.time()
         status = self._reader.read_status()
         pair, elapsed_seconds = (self._status, status), read_time - self._read_time
-        indexes = [[shard.current_index for shard in item.shards] for item in pair]
-        sent_bytes = [[node.sent_bytes for node in item.nodes] for item in pair]
+        indexes = [{s.shard_index: s.current_index for s in item.shards} for item in pair]
+        sent_bytes = [{node.name: node.sent_bytes for node in item.nodes} for item in pair]
         rates = (_compute_rate(old, new, elapsed_seconds) for old, new in (indexes, sent_bytes))
         with self._lock:
             self._samples.append(Sample(wall_time, status.point_age_seconds, *rates))
@@ -79,12 +80,14 @@ class History:
 
 
 def _compute_rate(
-    old_counters: Sequence[int | None], new_counters: Sequence[int | None], elapsed_seconds: float
+    old_counters: Mapping[Any, int | None],
+    new_counters: Mapping[Any, int | None],
+    elapsed_seconds: float,
 ) -> float | None:
     increases = [
         new - old if new >= old else new  # A restart resets a counter.
-        for old, new in zip(old_counters, new_counters, strict=True)
-        if old is not None and new is not None
+        for key, new in new_counters.items()
+        if (old := old_counters.get(key)) is not None and new is not None
     ]
     return sum(increases) / elapsed_seconds if increases else None
 

@@ -129,18 +129,21 @@ class StatusCollector(Collector):
 class TelemetryCollector(Collector):
     """What this process has done since its start, with a receiver's maintenance process."""
 
-    def __init__(self, config: Config, get_maintenance_totals: Callable[[], list[Total]]) -> None:
+    def __init__(
+        self, get_config: Callable[[], Config], get_maintenance_totals: Callable[[], list[Total]]
+    ) -> None:
+        self._get_config = get_config
         self._get_maintenance_totals = get_maintenance_totals
-        self._names = {
-            address: node.name
-            for node in config.list_nodes()
-            for address in (node.address, node.listen_address)
-        }
 
     def collect(self) -> Iterator[Metric]:
+        names = {
+            address: node.name
+            for node in self._get_config().list_nodes()
+            for address in (node.address, node.listen_address)
+        }
         sums = defaultdict[tuple[str, str, str], tuple[int, float]](lambda: (0, 0.0))
         for total in read_totals() + self._get_maintenance_totals():
-            key = total.kind, total.name, self._names.get(total.server, total.server)
+            key = total.kind, total.name, names.get(total.server, total.server)
             seconds = total.busy_seconds if total.kind == "upload" else total.seconds
             sums[key] = sums[key][0] + total.count, sums[key][1] + seconds
         for kind, (name, description, labels) in _TELEMETRY_FAMILIES.items():

@@ -63,6 +63,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     errors: list[str] = []
     activity: str | None = None
     sent_bytes: int | None = None
+    version: str | None = None
 
 
 class ShardStatus(msgspec.Struct, frozen=True, kw_only=True):

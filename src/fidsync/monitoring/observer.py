@@ -64,7 +64,6 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     last_known_age_seconds: float | None = None  # Of the newest point that any poll has seen.
     certificate_seconds_left: dict[str, float] = {}  # By site.
     loads: dict[str, Load] = {}  # By node name.
-    sender_settings: dict[str, dict[str, object]] = {}  # By node name and key.
 
     @property
     def publication(self) -> Publication | None:
@@ -90,7 +89,6 @@ class _NodeReply(NamedTuple):
     backup: BackupStatus | None = None
     reply_time: float = 0.0
     load: Load | None = None
-    settings: dict[str, object] | None = None
 
 
 class Probe(Generic[T]):
@@ -195,7 +193,6 @@ class Observer:
             last_known_age_seconds=None if point_time is None else time.monotonic() - point_time,
             certificate_seconds_left=self.check_certificates(),
             loads=_collect_loads(replies),
-            sender_settings={item.node.name: item.settings for item in replies if item.settings},
         )
 
     def list_pending_subtrees(self, observation: Observation) -> list[Subtree] | None:
@@ -269,12 +266,7 @@ def _query_sender(client: Client, name: str) -> _NodeReply:
         activity=status.activity,
         sent_bytes=status.sent_bytes,
     )
-    settings = {
-        f"{section_name}.{key}": value
-        for section_name, section in (("paths", status.paths), ("replication", status.replication))
-        for key, value in msgspec.structs.asdict(section).items()
-    }
-    return _NodeReply(node, load=status.load, settings=settings)
+    return _NodeReply(node, load=status.load)
 
 
 def _query_receiver(

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from rich import filesize
 from rich.text import Text
 
+from fidsync.hosts import fold_hosts, fold_messages
 from fidsync.monitoring.bottleneck import format_bottleneck
 from fidsync.monitoring.model import (
     NodeStatus,
@@ -36,8 +37,8 @@ def _generate_lines(status: Status) -> Iterator[tuple[str, str]]:
         yield f"{label + ':':17}{value}", ""
     if status.alerts:
         yield "Alerts:", "bold"
-    for alert in status.alerts:
-        yield f"  {alert.name}: {alert.message}", "yellow"
+    for name, message in _fold_alerts(status):
+        yield f"  {name}: {message}", "yellow"
     if usage := status.link_usage:
         interval = format_duration(usage.sent_interval_seconds)
         yield from _generate_usage_lines("Most pending data", usage.pending)
@@ -48,6 +49,16 @@ def _generate_lines(status: Status) -> Iterator[tuple[str, str]]:
         count = "-" if subtree.change_count is None else f"{subtree.change_count:,}"
         suffix = " (recursive)" if subtree.is_recursive else ""
         yield f"{count:>15}  {escape_text(subtree.path)}{suffix}", ""
+
+
+def _fold_alerts(status: Status) -> Iterator[tuple[str, str]]:
+    """Nodes with the same alert share a line."""
+    node_names = {node.name for node in status.nodes}
+    for name in dict.fromkeys(alert.name for alert in status.alerts):
+        parts = [alert.message.partition(": ") for alert in status.alerts if alert.name == name]
+        yield from ((name, "".join(items)) for items in parts if items[0] not in node_names)
+        messages = [(subject, text) for subject, _, text in parts if subject in node_names]
+        yield from ((name, ": ".join(items)) for items in fold_messages(messages))
 
 
 def _generate_usage_lines(title: str, usage: Usage) -> Iterator[tuple[str, str]]:
@@ -82,10 +93,12 @@ def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
     if status.repository_bytes is not None:
         yield "Repository", f"{filesize.decimal(status.repository_bytes)} before compression"
     if status.unreachable_servers:
-        yield "Servers down", ", ".join(status.unreachable_servers)
+        yield "Servers down", fold_hosts(status.unreachable_servers)
     for role in ("sender", "receiver"):
-        nodes = ", ".join(_format_node(node) for node in status.nodes if node.role == role)
-        yield f"{role.title()}s", nodes or "none"
+        notes = [(node.name, _describe_node(node)) for node in status.nodes if node.role == role]
+        yield f"{role.title()}s", ", ".join(map("".join, fold_messages(notes))) or "none"
+    if versions := [(node.name, node.version) for node in status.nodes if node.version]:
+        yield "Versions", "; ".join(f"{text} on {names}" for names, text in fold_messages(versions))
 
 
 def _format_pending(status: Status) -> str:
@@ -122,9 +135,9 @@ def _format_progress(progress: SyncProgress) -> str:
     return f"{progress.reason}: {amounts}{_format_time_left(progress.estimated_seconds_left)}"
 
 
-def _format_node(node: NodeStatus) -> str:
+def _describe_node(node: NodeStatus) -> str:
     if not node.is_reachable:
-        return f"{node.name} (unreachable)"
+        return " (unreachable)"
     if node.is_coordinator:
-        return f"{node.name} (coordinator{f': {node.activity}' if node.activity else ''})"
-    return f"{node.name} (leader)" if node.is_leader else node.name
+        return f" (coordinator{f': {node.activity}' if node.activity else ''})"
+    return " (leader)" if node.is_leader else ""

@@ -10,14 +10,17 @@ from prometheus_client import CollectorRegistry, ProcessCollector, start_http_se
 from fidsync import telemetry
 from fidsync.background import start_loop, start_restarting_thread
 from fidsync.config import Config, NodeConfig, parse_address
+from fidsync.control.running_config import RunningConfig
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.alerts import CERTIFICATE_WARNING_SECONDS
 from fidsync.monitoring.metrics import StatusCollector, TelemetryCollector
 from fidsync.monitoring.model import AlertName, State, Status
 from fidsync.monitoring.observer import Observer
+from fidsync.monitoring.settings import SettingsProbes, compare_with_peers
 from fidsync.monitoring.sharing import GetSharedStatus, StatusSharing
 from fidsync.monitoring.status import evaluate_status
 from fidsync.monitoring.webhook import Event, Webhook, build_event
+from fidsync.protocol.settings import GetSettings
 from fidsync.rpc.router import Handlers
 
 logger = logging.getLogger(__name__)
@@ -52,16 +55,16 @@ class ChangeDetector:
 
 
 def start_monitoring(
-    config: Config,
-    node: NodeConfig,
+    running: RunningConfig,
     get_maintenance_totals: Callable[[], list[telemetry.Total]] = list,
 ) -> Handlers:
     """Monitor from daemon threads until the process ends. The node must serve the handlers."""
+    config, node = running.config, running.node
     collector = StatusCollector(node.name)
     if node.metrics_address:
         registry = CollectorRegistry()
         registry.register(collector)
-        registry.register(TelemetryCollector(config, get_maintenance_totals))
+        registry.register(TelemetryCollector(lambda: running.config, get_maintenance_totals))
         ProcessCollector(registry=registry)
         host, port = parse_address(node.metrics_address)
         try:
@@ -77,6 +80,22 @@ def start_monitoring(
 
     sharing = StatusSharing(config, node)
 
+    probes = _create_probes(config, node)
+
+    def follow_reload() -> None:
+        nonlocal config, observer, sharing, probes
+        if (new_config := running.config) != config:
+            if observer.source:
+                observer.source.close()
+            observer = Observer(new_config, point_count=1, local_node=node)
+            sharing, probes = StatusSharing(new_config, node), _create_probes(new_config, node)
+            config = new_config
+
+    def add_settings(read_status: Callable[[], Status]) -> Status:
+        status, peers = probes.query_beside(read_status)
+        own_settings = next((item for item in peers if item.name == node.name), None)
+        return compare_with_peers(status, own_settings, peers) if own_settings else status
+
     def update_status() -> Status:
         seconds_left = min(observer.check_certificates().values(), default=0)
         if seconds_left >= CERTIFICATE_WARNING_SECONDS and (shared := sharing.fetch_status()):
@@ -84,11 +103,13 @@ def start_monitoring(
             observer.record_age(status.point_age_seconds, time.monotonic() - shared.age_seconds)
             collector.set_status(status, shared.age_seconds)
         else:
-            sharing.offer_status(status := evaluate_status(observer.observe_sites(), config))
+            status = add_settings(lambda: evaluate_status(observer.observe_sites(), config))
+            sharing.offer_status(status)
             collector.set_status(status)
         return status
 
     def poll_status() -> None:
+        follow_reload()
         status = update_status()
         if event := detector.detect_change(status):
             level = logging.WARNING if event.alerts else logging.INFO
@@ -98,4 +119,12 @@ def start_monitoring(
                 webhook.enqueue_event(event)
 
     start_loop("status poll", poll_status, interval_seconds, initial_delay_seconds=interval_seconds)
-    return {GetSharedStatus: sharing.answer_request}
+    return {GetSharedStatus: lambda request: sharing.answer_request(request)}
+
+
+def _create_probes(config: Config, node: NodeConfig) -> SettingsProbes:
+    is_sender = node in config.senders
+    peers = config.senders + config.receivers if is_sender else config.receivers
+    addresses = [(peer == node and node.listen_address) or peer.address for peer in peers]
+    tls = config.primary_tls if is_sender else config.backup_tls
+    return SettingsProbes(addresses, tls, GetSettings())

@@ -2,7 +2,6 @@
 
 import msgspec
 
-from fidsync.config import PathsConfig, ReplicationConfig
 from fidsync.errors import FidsyncError
 from fidsync.rpc.membership import Heartbeat
 from fidsync.rpc.protocol import CrossSiteRequest, Request
@@ -23,8 +22,6 @@ class SenderStatus(msgspec.Struct, frozen=True):
     sent_bytes: int  # Since the sender started.
     activity: str | None  # The coordinator's current step.
     load: Load
-    paths: PathsConfig
-    replication: ReplicationConfig
 
 
 class GetSenderStatus(CrossSiteRequest[SenderStatus]):

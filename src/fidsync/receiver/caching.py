@@ -48,13 +48,13 @@ def create_cache_handlers(cache: CachedStore) -> Handlers:
 
 
 def start_cache_cleanup(
-    cache: CachedStore, peers: Peers, get_leader_index: Callable[[], int]
+    cache: CachedStore, peers: Peers, get_leader_name: Callable[[], str]
 ) -> None:
     """Keep only the live runs for which this host is preferred."""
     seconds = _CLEANUP_INTERVAL_SECONDS
 
     def clean_cache() -> None:
-        keys = peers.call(get_leader_index(), ListLiveObjects(), seconds)
+        keys = peers.call(get_leader_name(), ListLiveObjects(), seconds)
         own_keys = {key for key in keys if peers.select_host(key) == peers.host}
         cache.delete_unused_objects(own_keys.__contains__)
 

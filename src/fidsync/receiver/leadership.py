@@ -51,7 +51,7 @@ class Leadership:
     def __init__(
         self, repository: Repository, peers: Peers, probe_storage: Callable[[], None]
     ) -> None:
-        self.leader_index = 0
+        self.leader_name = peers.list_names()[0]
         self.has_source = False
         self.maintenance_totals: list[telemetry.Total] = []
         self.handlers: Handlers = {
@@ -74,17 +74,17 @@ class Leadership:
 
     @property
     def is_leader(self) -> bool:
-        return self.leader_index == self._peers.own_index
+        return self.leader_name == self._peers.own_name
 
     def follow_leader(self) -> NoReturn:
         """Keeps the repository clock too, which loses the time for which a manifest is unread."""
         chain = self._repository.chain
         while True:
             leader = self._peers.find_leader()
-            leader_index = leader.leader_index if leader else self._peers.own_index
-            if leader_index != self.leader_index:
-                logger.info("leader changed", extra={"leader_index": leader_index})
-            self.leader_index = leader_index
+            leader_name = leader.leader_name if leader else self._peers.own_name
+            if leader_name != self.leader_name:
+                logger.info("leader changed", extra={"leader_name": leader_name})
+            self.leader_name = leader_name
             if leader:
                 chain.follow_clock(leader.sequence, leader.clock_ns)
             with contextlib.suppress(FidsyncError), self.watch_operation():
@@ -121,7 +121,7 @@ class Leadership:
             and now - self._maintenance_time < _MAX_MAINTENANCE_SILENCE_SECONDS
         )
         clock = chain.last_read_sequence, chain.read_clock()
-        return LeaderStatus(self.leader_index, is_healthy, *clock, self.has_source)
+        return LeaderStatus(self.leader_name, is_healthy, *clock, self.has_source)
 
     def _claim_merge(self, message: ClaimMerge) -> Claim | None:
         with self.watch_operation():
@@ -149,30 +149,30 @@ class LeaderClient(LocalCommitter):
     def __init__(self, repository: Repository, peers: Peers) -> None:
         super().__init__(repository)
         self._peers = peers
-        self._leader_index: int | None = None
+        self._leader_name: str | None = None
 
     def poll_leadership(self) -> bool:
         """Return whether this receiver leads. The call also shows that this process is alive."""
-        own_index, request = self._peers.own_index, GetLeaderStatus(telemetry.read_totals())
+        own_name, request = self._peers.own_name, GetLeaderStatus(telemetry.read_totals())
         try:
-            self._leader_index = self._peers.call(own_index, request, _POLL_SECONDS).leader_index
+            self._leader_name = self._peers.call(own_name, request, _POLL_SECONDS).leader_name
         except UnreachableError:
-            self._leader_index = None
-        return self._leader_index == own_index
+            self._leader_name = None
+        return self._leader_name == own_name
 
     def claim_merge(self, request: MergeRequest) -> Claim | None:
-        if self._leader_index is not None:
+        if self._leader_name is not None:
             # An abandoned claim blocks its runs until it expires. The leader's own child must
             # tolerate any latency of the store, or no receiver would compact.
-            is_own = self._leader_index == self._peers.own_index
+            is_own = self._leader_name == self._peers.own_name
             deadline_seconds = None if is_own else CLAIM_TIMEOUT_SECONDS
             with contextlib.suppress(UnreachableError):
-                return self._peers.call(self._leader_index, ClaimMerge(request), deadline_seconds)
+                return self._peers.call(self._leader_name, ClaimMerge(request), deadline_seconds)
         return None
 
     def commit_compaction(self, result: CompactionResult) -> None:
-        if self._leader_index is not None:
+        if self._leader_name is not None:
             with contextlib.suppress(UnreachableError, StoreError):
                 message = CommitCompaction(result)
-                return self._peers.call(self._leader_index, message, _MAX_OPERATION_SECONDS)
+                return self._peers.call(self._leader_name, message, _MAX_OPERATION_SECONDS)
         return super().commit_compaction(result)

@@ -11,13 +11,12 @@ from fidsync.rpc.router import Handlers
 
 
 class ReceiverMembers:
-    def __init__(self, peers: Peers, names: list[str], check_store: Callable[[], None]) -> None:
+    def __init__(self, peers: Peers, check_store: Callable[[], None]) -> None:
         self.handlers: Handlers = {
             ListReceivers: lambda _: peers.members,
             SendHeartbeat: self._answer_heartbeat,
         }
         self._peers = peers
-        self._names = names
         self._check = OwnCheck(check_store)
         self._has_checked = False
         self._table = MemberTable()  # Only that of the leader has all receivers.
@@ -32,15 +31,14 @@ class ReceiverMembers:
             self._has_checked = True
             self._check.run_check()
 
-    def send_heartbeat(self, own_member: Member, leader_index: int) -> None:
+    def send_heartbeat(self, own_member: Member, leader_name: str) -> None:
         request = SendHeartbeat(self._check.create_heartbeat(own_member))
-        if leader_index == self._peers.own_index:
+        if leader_name == self._peers.own_name:
             self._peers.members = self._answer_heartbeat(request)
             return
         try:
-            self._peers.members = self._peers.call(leader_index, request, SILENCE_TIMEOUT_SECONDS)
+            self._peers.members = self._peers.call(leader_name, request, SILENCE_TIMEOUT_SECONDS)
         except FidsyncError:
-            leader_name = self._names[leader_index]
             self._peers.members = [item for item in self._peers.members if item.name != leader_name]
 
     def _answer_heartbeat(self, request: SendHeartbeat) -> list[Member]:

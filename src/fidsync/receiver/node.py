@@ -18,6 +18,7 @@ from fidsync.receiver.combining import combine_lookups
 from fidsync.receiver.commits import count_committed_runs
 from fidsync.receiver.handlers import HANDLERS
 from fidsync.receiver.leadership import Leadership
+from fidsync.receiver.maintenance import GetMaintenanceSettings, MaintenanceSettings
 from fidsync.receiver.members import ReceiverMembers
 from fidsync.receiver.mount_record import record_mount_point, require_mount_point
 from fidsync.receiver.peers import Peers
@@ -45,12 +46,10 @@ class Receiver:
         self._requests = RequestServer(config, self._peers)
         self.repository = self._requests.repository
         self.leadership = Leadership(self.repository, self._peers, self._check_store)
-        names = [peer.name for peer in config.receivers]
-        self._members = ReceiverMembers(self._peers, names, self._check_store)
+        self._members = ReceiverMembers(self._peers, self._check_store)
         self._workers = workers
         self._config = config
         self._node = node
-        self._peer_indexes = [index for index, peer in enumerate(config.receivers) if peer != node]
         self._maintenance_error: str | None = None
 
     def run(
@@ -66,10 +65,13 @@ class Receiver:
         handlers[messages.GetReceiverStatus] = lambda _: messages.ReceiverStatus(
             self._list_errors(), self.leadership.is_leader, telemetry.get_load()
         )
+        handlers[GetMaintenanceSettings] = lambda _: MaintenanceSettings(
+            self._config.receivers, self._config.retention, self._config.scrub
+        )
         handlers |= {**extra_handlers, **self.leadership.handlers, **self._members.handlers}
         if cache := self._requests.cache:
             handlers.update(create_cache_handlers(cache))
-            start_cache_cleanup(cache, self._peers, lambda: self.leadership.leader_index)
+            start_cache_cleanup(cache, self._peers, lambda: self.leadership.leader_name)
         # Serve even if the repository is unusable, so that `status` can report the cause.
         is_initialized = self._initialize_repository()
         server = Server(node.listen_address or node.address, config.backup_tls, handlers)
@@ -84,6 +86,11 @@ class Receiver:
             is_initialized = self._initialize_repository()
         start_restarting_thread("repository comparison", self._watch_unused_repository)
         supervise_maintenance(self._set_maintenance_error)
+
+    def apply_config(self, config: Config) -> None:
+        self._peers.set_receivers(config.receivers)
+        self._config = config
+        self._workers.set_config(config)
 
     def _initialize_repository(self) -> bool:
         try:
@@ -100,15 +107,15 @@ class Receiver:
 
     def _refuse_second_repository(self) -> None:
         """An empty location is an unmounted file system if a receiver knows of a repository."""
-        chain, nodes = self.repository.chain, self._config.receivers
+        chain = self.repository.chain
         if chain.find_newest_sequence() is not None:
             return
         require_mount_point(self._config)
-        peer = self._peers.find_healthy_receiver(self._peer_indexes)
+        peer = self._peers.find_healthy_peer()
         if peer and chain.find_newest_sequence() is None:  # The peer may just have created it.
             raise StoreError(
                 f"{self.repository.store.url} is not a repository on this host, but "
-                f"{nodes[peer.leader_index].name} has one; check that its file system is mounted"
+                f"{peer.leader_name} has one; check that its file system is mounted"
             )
 
     def _watch_unused_repository(self) -> None:
@@ -131,11 +138,11 @@ class Receiver:
         peer = None
         self.leadership.has_source = has_source()
         if not self.leadership.has_source:
-            peer = self._peers.find_healthy_receiver(self._peer_indexes, requires_source=True)
+            peer = self._peers.find_healthy_peer(requires_source=True)
         if peer and not has_source():  # The peer may just have opened the first plan.
             self._requests.initialization_error = (
                 f"{self.repository.store.url} is an unused repository on this host, but that of "
-                f"{self._config.receivers[peer.leader_index].name} is in use; "
+                f"{peer.leader_name} is in use; "
                 "check that its file system is mounted"
             )
             with contextlib.suppress(StoreError), self.leadership.watch_operation():
@@ -153,7 +160,7 @@ class Receiver:
 
     def _send_heartbeat(self) -> None:
         member = Member(self._node.name, self._workers.list_running_workers())
-        self._members.send_heartbeat(member, self.leadership.leader_index)
+        self._members.send_heartbeat(member, self.leadership.leader_name)
 
     def _check_store_if_suspect(self) -> None:
         has_error = self._requests.initialization_error is not None

@@ -11,12 +11,13 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import msgspec
 
 from fidsync.config import Config, NodeConfig, parse_address
 from fidsync.encoding import Buffer
-from fidsync.errors import FidsyncError
+from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.repository.format.fid_ranges import parse_range_tag
 from fidsync.repository.maintenance.compaction import Claim, CompactionResult, MergeRequest
 from fidsync.repository.store.base import ObjectRange
@@ -33,7 +34,7 @@ _MAX_TRANSFER_COUNT = 16  # Bounds memory. The preferred host reads further obje
 
 
 class LeaderStatus(msgspec.Struct, frozen=True):
-    leader_index: int
+    leader_name: str
     is_healthy: bool
     sequence: int
     clock_ns: int
@@ -90,46 +91,67 @@ def get_peer_address(node: NodeConfig) -> str:
     return node.listen_address or node.address
 
 
+class _Peer(NamedTuple):
+    host: str
+    client: Client
+
+
 class Peers:
-    """Thread-safe."""
+    """Thread-safe. Receivers are known by name, because a reload changes their positions."""
 
     def __init__(self, config: Config, node: NodeConfig) -> None:
-        self.own_index = config.receivers.index(node)
-        addresses = list(map(get_peer_address, config.receivers))
-        self._hosts = [parse_address(address)[0] for address in addresses]
-        self._names = [item.name for item in config.receivers]
+        self.own_name = node.name
         self.members: list[Member] = []  # As the leader has last listed them.
-        self.host = self._hosts[self.own_index]
-        addresses[self.own_index] = node.listen_address or node.address
-        self._clients = [Client(item, config.backup_tls, _TIMEOUT_SECONDS) for item in addresses]
-        self._retry_times = [0.0] * len(addresses)
+        self.host = parse_address(get_peer_address(node))[0]
+        self._tls = config.backup_tls
+        self._peers: dict[str, _Peer] = {}  # In the order of the configuration.
+        self._retry_times: dict[str, float] = {}
         self._threads = ThreadPoolExecutor(64)
         self._transfer_slots = threading.Semaphore(_MAX_TRANSFER_COUNT)
+        self.set_receivers(config.receivers)
 
-    def call(self, index: int, request: Request[ReplyT], deadline_seconds: float | None) -> ReplyT:
-        return self._clients[index].call(request, deadline_seconds)
+    def set_receivers(self, nodes: Sequence[NodeConfig]) -> None:
+        clients = {peer.client.address: peer.client for peer in self._peers.values()}
+        peers = {}
+        for node in nodes:
+            host = parse_address(address := get_peer_address(node))[0]
+            if node.name == self.own_name:
+                address = node.listen_address or node.address
+            client = clients.get(address) or Client(address, self._tls, _TIMEOUT_SECONDS)
+            peers[node.name] = _Peer(host, client)
+        self._peers = peers
+
+    def list_names(self) -> list[str]:
+        return list(self._peers)
+
+    def call(self, name: str, request: Request[ReplyT], deadline_seconds: float | None) -> ReplyT:
+        if not (peer := self._peers.get(name)):
+            raise UnreachableError(f"{name} is not among the receivers")
+        return peer.client.call(request, deadline_seconds)
 
     def find_leader(self) -> LeaderStatus | None:
         """Return the status of the first healthy receiver before this one, if there is one."""
-        return self.find_healthy_receiver(range(self.own_index))
+        return self._find_healthy(itertools.takewhile(self.own_name.__ne__, self._peers), False)
 
-    def find_healthy_receiver(
-        self, indexes: Iterable[int], *, requires_source: bool = False
-    ) -> LeaderStatus | None:
-        """Return the status of the first healthy one of `indexes`, with its index as the leader."""
-        for index in indexes:
+    def find_healthy_peer(self, *, requires_source: bool = False) -> LeaderStatus | None:
+        return self._find_healthy(filter(self.own_name.__ne__, self._peers), requires_source)
+
+    def _find_healthy(self, names: Iterable[str], requires_source: bool) -> LeaderStatus | None:
+        """Return the status of the first healthy one of `names`, with its name as the leader's."""
+        for name in names:
             with contextlib.suppress(FidsyncError):
-                status = self.call(index, GetLeaderStatus(), _TIMEOUT_SECONDS)
+                status = self.call(name, GetLeaderStatus(), _TIMEOUT_SECONDS)
                 if status.is_healthy and (status.has_source or not requires_source):
-                    return msgspec.structs.replace(status, leader_index=index)
+                    return msgspec.structs.replace(status, leader_name=name)
         return None
 
     def select_host(self, key: str) -> str:
         """Return the host that caches the object: that of its range's owner, if it has one."""
+        peers = self._peers
         if (range_index := parse_range_tag(key)) is None:
-            return max(set(self._hosts), key=lambda host: rank_owner(host, key))
-        owner_name = max(self._names, key=lambda name: rank_owner(name, range_index))
-        return self._hosts[self._names.index(owner_name)]
+            hosts = {peer.host for peer in peers.values()}
+            return max(hosts, key=lambda host: rank_owner(host, key))
+        return peers[max(peers, key=lambda name: rank_owner(name, range_index))].host
 
     def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
         ranges_by_host: dict[str, list[ObjectRange]] = {}
@@ -163,8 +185,8 @@ class Peers:
         self, keys: Sequence[str], check_locally: Callable[[Sequence[str]], dict[str, FidsyncError]]
     ) -> dict[str, FidsyncError]:
         """Share many `keys` with other processes. Check again what one does not confirm."""
-        processes = self._list_processes(range(len(self._clients)))
-        processes = [item for item in processes if item[1] is not self._clients[self.own_index]]
+        own_client = self._peers[self.own_name].client
+        processes = [item for item in self._list_processes() if item[1] is not own_client]
         share_count = min(len(keys) // _MIN_CHECKED_KEY_COUNT, len(processes) + 1)
         if share_count < 2:
             return check_locally(keys)
@@ -176,26 +198,25 @@ class Peers:
         failed = [request for request, reply in zip(requests, replies, strict=True) if not reply]
         return errors | check_locally([key for request in failed for key in request.keys])
 
-    def _list_processes(self, indexes: Iterable[int]) -> list[tuple[int, Client]]:
+    def _list_processes(self, host: str | None = None) -> list[tuple[str, Client]]:
         """Prefer the upload workers: commits and lookups must not wait for a shared GIL."""
         workers = {member.name: member.workers.get(Lane.UPLOAD, []) for member in self.members}
         processes = []
-        for index in indexes:
-            if self._retry_times[index] < time.monotonic():
-                main = self._clients[index]
-                clients = list(map(main.get_worker_client, workers.get(self._names[index], [])))
-                processes += [(index, client) for client in clients or [main]]
+        for name, peer in self._peers.items():
+            if host in (None, peer.host) and self._retry_times.get(name, 0) < time.monotonic():
+                clients = list(map(peer.client.get_worker_client, workers.get(name, [])))
+                processes += [(name, client) for client in clients or [peer.client]]
         return processes
 
     def _call_host(self, host: str, request: Request[ReplyT]) -> ReplyT | None:
-        processes = self._list_processes(i for i, item in enumerate(self._hosts) if item == host)
+        processes = self._list_processes(host)
         return self._call_process(random.choice(processes), request) if processes else None
 
-    def _call_process(self, process: tuple[int, Client], request: Request[ReplyT]) -> ReplyT | None:
-        index, client = process
+    def _call_process(self, process: tuple[str, Client], request: Request[ReplyT]) -> ReplyT | None:
+        name, client = process
         try:
             return client.call(request, _TIMEOUT_SECONDS)
         except FidsyncError as error:
             if not error.is_request_specific:
-                self._retry_times[index] = time.monotonic() + _FAILURE_DELAY_SECONDS
+                self._retry_times[name] = time.monotonic() + _FAILURE_DELAY_SECONDS
         return None

@@ -103,7 +103,7 @@ def assign_lanes(worker_count: int) -> list[Lane]:
 def serve_requests(
     config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, ReceiverState]
 ) -> None:
-    server = RequestServer(config, Peers(config, node))
+    server = RequestServer(config, peers := Peers(config, node))
     handlers: dict[type, Callable[[Any], object]] = {
         request_type: functools.partial(server.execute_request, handler)
         for request_type, handler in combine_lookups(HANDLERS).items()
@@ -112,5 +112,10 @@ def serve_requests(
     if server.cache:
         handlers.update(create_cache_handlers(server.cache))
     channel.serve_requests(
-        node.address, config.backup_tls, handlers, server.create_report, server.apply_state
+        node.address,
+        config.backup_tls,
+        handlers,
+        server.create_report,
+        server.apply_state,
+        lambda new_config: peers.set_receivers(new_config.receivers),
     )

@@ -147,7 +147,7 @@ class ServerPool:
         """Replace the nodes. One with an unchanged address keeps its connections and its state."""
         old_nodes = {(name, node.client.address): node for name, node in self._nodes.items()}
         self._nodes = {
-            name: old_nodes.pop((name, client.address), None) or _Node(name, client)
+            name: old_nodes.pop((name, client.address), _Node(name, client))
             for name, client in clients.items()
         }
         self._coordinator = self._nodes[coordinator_name].client

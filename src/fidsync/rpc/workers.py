@@ -2,7 +2,7 @@
 
 A node has one address. A caller selects a worker with a preamble before the TLS handshake, so the
 main process handles none of its bytes. Each worker exchanges a report for its node's state with
-every heartbeat.
+every heartbeat. The reply also has the configuration, if a reload has replaced the worker's.
 """
 
 import contextlib
@@ -17,7 +17,7 @@ from typing import Generic, NamedTuple, NoReturn, TypeVar
 
 from fidsync import telemetry
 from fidsync.background import start_restarting_thread
-from fidsync.config import NodeConfig, TlsConfig, parse_address
+from fidsync.config import Config, NodeConfig, TlsConfig, parse_address
 from fidsync.processes import SupervisedProcess
 from fidsync.rpc.membership import HEARTBEAT_SECONDS, SILENCE_TIMEOUT_SECONDS, Lane
 from fidsync.rpc.router import Handlers
@@ -58,13 +58,17 @@ class WorkerChannel(NamedTuple, Generic[ReportT, StateT]):
         handlers: Handlers,
         create_report: Callable[[], ReportT],
         apply_state: Callable[[StateT], None],
+        apply_config: Callable[[Config], None],
     ) -> NoReturn:
         start_restarting_thread("process sampling", telemetry.sample_process)
         count = 0
         while True:
             totals = None if count % _HEARTBEATS_PER_TOTALS else telemetry.read_totals()
             self.pipe.send((create_report(), totals))
-            apply_state(self.pipe.recv())
+            state, config = self.pipe.recv()
+            if config:
+                apply_config(config)
+            apply_state(state)
             if not count:
                 _WorkerServer(self.sockets, address, tls, handlers)
             count += 1
@@ -93,6 +97,9 @@ class WorkerGroup(Generic[ReportT, StateT]):
     ) -> None:
         self._exit_errors: dict[int, str] = {}  # Of those that have ended and not yet returned.
         self._lanes = lanes
+        self._config: Config | None = None  # Of the last reload.
+        self._sent_configs: dict[int, Config | None] = {}
+        self._applied_configs: dict[int, Config | None] = {}
         self._reports: dict[int, ReportT] = {}
         self._report_times = [-math.inf] * len(lanes)
         pairs = [socket.socketpair(type=socket.SOCK_DGRAM) for _ in lanes]
@@ -113,10 +120,13 @@ class WorkerGroup(Generic[ReportT, StateT]):
             self._exit_errors.pop(index, None)
             if totals is not None:
                 telemetry.record_worker_totals(index, totals)
-            pipe.send(get_state(index))
+            self._applied_configs[index] = old_config = self._sent_configs.get(index)
+            self._sent_configs[index] = config = self._config
+            pipe.send((get_state(index), None if config is old_config else config))
 
         def record_exit(index: int, message: str) -> None:
             self._report_times[index], self._exit_errors[index] = -math.inf, message
+            self._sent_configs[index] = None  # Its successor starts with the node's first one.
             telemetry.retire_worker_totals(index)
 
         for index, process in enumerate(self._processes):
@@ -126,6 +136,16 @@ class WorkerGroup(Generic[ReportT, StateT]):
             )
             serve = functools.partial(process.serve_process, *callbacks, _RESTART_SILENCE_SECONDS)
             start_restarting_thread("worker supervision", serve)
+
+    def set_config(self, config: Config) -> None:
+        """Return once the running workers have applied `config`. The others do so later."""
+        self._config = config
+        while any(
+            self._applied_configs.get(index) is not config
+            for indexes in self.list_running_workers().values()
+            for index in indexes
+        ):
+            time.sleep(HEARTBEAT_SECONDS / 10)
 
     def get_reports(self) -> Mapping[int, ReportT]:
         """Return the latest of each worker that has ever reported."""

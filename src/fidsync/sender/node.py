@@ -31,10 +31,12 @@ from fidsync.rpc.workers import WorkerGroup
 from fidsync.sender.coordinator.cycle import Coordinator
 from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from fidsync.sender.coordinator.lease import Lease
+from fidsync.sender.coordinator.sync_requests import SyncRequests
 from fidsync.sender.isolation import IsolationDetector
 from fidsync.sender.members import SenderMembers
 from fidsync.sender.uplink import Uplink
 from fidsync.sender.worker import SenderState, TaskServer, WorkerReport
+from fidsync.source.factory import reopen_source
 from fidsync.source.interface import Source
 from fidsync.source.progress import progress_scope
 
@@ -47,6 +49,10 @@ _MAX_STALLED_SNAPSHOT_SECONDS = 16 * _STALLED_SNAPSHOT_SECONDS
 _ERROR_EXPIRY_SECONDS = 15.0  # An error is obsolete once tasks have succeeded for this long.
 # Coordinating can itself make a sender slow, and the lease must not move before each publication.
 _MIN_CYCLES_BEFORE_YIELD = 3
+
+
+def _connect_senders(config: Config) -> dict[str, Client]:
+    return {node.name: Client(node.address, config.primary_tls) for node in config.senders}
 
 
 class Sender:
@@ -63,9 +69,8 @@ class Sender:
         self._node = node
         self._source = source
         self._state = SourceState(source, config.replication.consumer)
-        clients = {n.name: Client(n.address, config.primary_tls) for n in config.senders}
-        peers = {name: client for name, client in clients.items() if name != node.name}
-        self._isolation = IsolationDetector(source, node.name, peers)
+        clients = _connect_senders(config)
+        self._isolation = self._create_isolation_detector(clients)
         self._uplink = Uplink(config, self._check_pause)
         self._tasks = TaskServer(config, source, self._uplink)
         self._members = SenderMembers(node.name, clients, self._uplink, self._require_source)
@@ -82,14 +87,12 @@ class Sender:
         )
         # With one record, the calls of a backfill job would hide a hung window, and vice versa.
         self._progress, self._job_progress = Progress(), Progress()
-        self._coordinator = Coordinator(
-            config,
-            source,
-            self._uplink,
-            functools.partial(self._create_dispatcher, self._progress),
-            functools.partial(self._create_dispatcher, self._job_progress),
-            lambda: max(len(self._senders.list_clients(Lane.TASK)), len(config.senders)),
-        )
+        self._coordinator = self._create_coordinator(config, source)
+        self._cycle_config, self._cycle_source = config, source  # Those of the coordinator.
+        self._config_lock = threading.Lock()
+        self._source_loops_stop = threading.Event()
+        self._lease_lock = threading.Lock()
+        self._is_removed = False
         self._is_paused = False
         self._controls_applied = threading.Event()
         self._cycle_lock = threading.Lock()
@@ -102,7 +105,7 @@ class Sender:
         self._cut_error: str | None = None  # The work between two cuts can fail because of it.
         self._controls_error: str | None = None
         self._has_network_error = False
-        self._background_errors: dict[str, str | None] = {}
+        self._loop_errors: dict[tuple[str, threading.Event | None], str | None] = {}
         self._cycle_backoff = Backoff(_POLL_INTERVAL_SECONDS)
 
     def run(self, extra_handlers: Handlers) -> NoReturn:
@@ -121,24 +124,18 @@ class Sender:
             messages.Sync: self._poll_sync,
             messages.CancelSync: self._coordinator.sync_requests.cancel_request,
         }
+        self._members.start_loops(self._lease.wait_until_held)  # Before a reload can replace them.
+        self._restart_source_loops()
         server = Server(node.listen_address or node.address, config.primary_tls, handlers)
         server.pass_connection = self._workers.pass_connection
         self._workers.start_supervision(self._answer_worker)
-        self._members.start_loops(self._lease.wait_until_held)
         lease_interval = min(_POLL_INTERVAL_SECONDS, config.replication.lease_timeout_seconds / 4)
-        self._start_loop("lease", self._lease.renew_or_acquire, lease_interval)
+        self._start_loop("lease", self._renew_lease, lease_interval)
         self._start_loop("controls", self._load_controls, _POLL_INTERVAL_SECONDS)
         self._start_loop("watchdog", self._watch_coordinator, _POLL_INTERVAL_SECONDS / 2)
-        if len(config.senders) > 1:
-            self._start_loop("isolation", self._check_isolation, _POLL_INTERVAL_SECONDS)
-        self._start_loop(_SERVER_CHECK, self._source.check_servers, _POLL_INTERVAL_SECONDS * 2)
+        self._start_loop("isolation", self._check_isolation, _POLL_INTERVAL_SECONDS)
         if (history := self._coordinator.index_history).flush_seconds:
             self._start_loop("index history", self._sample_indexes, history.interval_seconds)
-        for index, shard in enumerate(self._source.shards):
-            is_preferred = config.senders[index % len(config.senders)] == node
-            limiter = BacklogLimiter(shard, config.replication, is_preferred)
-            interval = _POLL_INTERVAL_SECONDS / 2 if is_preferred else _POLL_INTERVAL_SECONDS * 2
-            self._start_loop(f"backlog cap of shard {shard.index}", limiter.enforce_cap, interval)
         while True:
             if not self._lease.is_held:
                 self._cycle_error, self._cycle_count = None, 0
@@ -148,9 +145,35 @@ class Sender:
                 self._progress.reset_timeout()
             self._coordinate_once()
 
+    def apply_config(self, config: Config) -> None:
+        """A cycle in progress keeps its configuration and its source, as a peer's would."""
+        self._workers.set_config(config)
+        old_config = self._config
+        with self._config_lock:
+            self._source = self._tasks.source = reopen_source(self._source, old_config, config)
+            self._config = config
+        self._uplink.set_receivers(config)
+        if (config.source, config.senders) != (old_config.source, old_config.senders):
+            self._state = SourceState(self._source, config.replication.consumer)
+            self._lease.register = self._state.lease
+            self._isolation = self._create_isolation_detector(clients := _connect_senders(config))
+            self._members.set_senders(clients)
+            self._restart_source_loops()
+        if config != old_config:
+            self._coordinator.sync_requests.interrupt_wait()
+            self._controls_applied.set()
+
+    def leave_site(self) -> None:
+        """End the cycle, so that no barrier waits for its timeout, and hand the lease over."""
+        with self._lease_lock, contextlib.suppress(FidsyncError):
+            self._is_removed = True
+            self._cycle_token.cancel()
+            self._cycle_lock.acquire(timeout=self._config.replication.max_barrier_timeout_seconds)
+            self._lease.release()
+
     def get_status(self) -> messages.SenderStatus:
         progress = self._progress
-        errors = set(filter(None, self._background_errors.copy().values()))
+        errors = set(filter(None, self._get_loop_errors().values()))
         is_recent = progress.completion_time < self._cycle_error_time + _ERROR_EXPIRY_SECONDS
         if self._cycle_error and is_recent:
             errors.update(filter(None, [self._cycle_error, self._cut_error]))
@@ -158,6 +181,9 @@ class Sender:
             errors.add(self._coordinator.jobs.error)
         if isolation_error := self._isolation.error:
             errors.add(isolation_error)
+        holder = self._lease.holder
+        if holder and all(holder != node.name for node in self._config.senders):
+            errors.add(f"{holder} coordinates, but is not among the senders; stop it, or reload")
         errors.update(self._workers.list_errors())
         if link_error := self._uplink.receivers.get_outage_error():
             errors.add(f"no receiver is available: {link_error}")
@@ -167,12 +193,10 @@ class Sender:
             sent_bytes=self._uplink.queue.stored_bytes + self._worker_bytes.total(),
             activity=progress.activity or self._job_progress.activity,
             load=telemetry.get_load(),
-            paths=self._config.paths,
-            replication=self._config.replication,
         )
 
     def _coordinate_once(self) -> None:
-        coordinator = self._coordinator
+        coordinator = self._update_coordinator()
         delay_seconds = coordinator.controller.next_cut_time - time.monotonic()
         is_cut_due = coordinator.sync_requests.wait_for_cut(delay_seconds)
         self._cycle_token = CancellationToken()
@@ -184,6 +208,7 @@ class Sender:
             ):
                 self._load_controls()
                 self._check_coordinator()
+                coordinator = self._update_coordinator()
                 if is_cut_due:
                     with telemetry.measure("cycle"):
                         coordinator.run_cycle()
@@ -203,6 +228,53 @@ class Sender:
             self._cycle_error, self._stall_seconds = None, _STALLED_SNAPSHOT_SECONDS
             self._cycle_backoff.record_success()
             self._progress.reset_timeout()
+
+    def _update_coordinator(self) -> Coordinator:
+        """Apply the last reload between two cycles. Other servers need a new coordinator."""
+        with self._config_lock:
+            config, source = self._config, self._source
+        if source is not self._cycle_source:
+            self._coordinator.jobs.cancel_job()  # The new one takes the job over.
+            requests = self._coordinator.sync_requests
+            self._coordinator = self._create_coordinator(config, source, requests)
+            self._cycle_backoff.record_success()
+        self._coordinator.set_config(config)
+        self._cycle_config, self._cycle_source = config, source
+        return self._coordinator
+
+    def _create_coordinator(
+        self, config: Config, source: Source, sync_requests: SyncRequests | None = None
+    ) -> Coordinator:
+        return Coordinator(
+            config,
+            source,
+            self._uplink,
+            functools.partial(self._create_dispatcher, self._progress),
+            functools.partial(self._create_dispatcher, self._job_progress),
+            lambda: max(len(self._senders.list_clients(Lane.TASK)), len(self._config.senders)),
+            sync_requests,
+        )
+
+    def _create_isolation_detector(self, clients: dict[str, Client]) -> IsolationDetector:
+        peers = {name: client for name, client in clients.items() if name != self._node.name}
+        return IsolationDetector(self._source, self._node.name, peers)
+
+    def _restart_source_loops(self) -> None:
+        self._source_loops_stop.set()
+        self._source_loops_stop = stop = threading.Event()
+        config, source = self._config, self._source
+        self._start_loop(_SERVER_CHECK, source.check_servers, _POLL_INTERVAL_SECONDS * 2, stop)
+        for index, shard in enumerate(source.shards):
+            is_preferred = config.senders[index % len(config.senders)] == self._node
+            limiter = BacklogLimiter(shard, config.replication, is_preferred)
+            interval = _POLL_INTERVAL_SECONDS / 2 if is_preferred else _POLL_INTERVAL_SECONDS * 2
+            name = f"backlog cap of shard {shard.index}"
+            self._start_loop(name, limiter.enforce_cap, interval, stop)
+
+    def _renew_lease(self) -> None:
+        with self._lease_lock:
+            if not self._is_removed:
+                self._lease.renew_or_acquire()
 
     def _watch_coordinator(self) -> None:
         """End work that must not continue, even if its calls never return."""
@@ -248,7 +320,8 @@ class Sender:
 
     def _check_isolation(self) -> None:
         self._isolation.add_suspects(self._tasks.take_suspects())
-        self._isolation.compare_with_peers()
+        if len(self._config.senders) > 1:
+            self._isolation.compare_with_peers()
         self._tasks.isolation_error = self._isolation.error
 
     def _recover_from_failure(self, delay_seconds: float) -> None:
@@ -261,7 +334,7 @@ class Sender:
         return not ((self._cycle_error and self._has_network_error) or self._members.check.error)
 
     def _require_source(self) -> None:
-        if error := self._isolation.error or self._background_errors.get(_SERVER_CHECK):
+        if error := self._isolation.error or self._get_loop_errors().get(_SERVER_CHECK):
             raise UnreachableError(error)
 
     def _can_reach_sites(self) -> bool:
@@ -314,6 +387,10 @@ class Sender:
     def _poll_sync(self, request: messages.Sync) -> messages.SyncReply | None:
         self._load_controls()
         self._check_coordinator()
+        if self._cycle_config.paths != self._config.paths and not request.keep_snapshot:
+            # The cycle in progress could still take a cut with the former path rules.
+            time.sleep(_POLL_INTERVAL_SECONDS / 10)
+            return None
         return self._coordinator.sync_requests.poll_request(request)
 
     def _wait_for_paths(self, request: messages.WaitForPaths) -> int | None:
@@ -342,15 +419,26 @@ class Sender:
             progress.completion_time = time.monotonic()  # Each job has its own timeout.
         return Dispatcher(self._senders, self._uplink, progress, plan_id, is_resumed)
 
-    def _start_loop(self, name: str, action: Callable[[], None], interval_seconds: float) -> None:
+    def _get_loop_errors(self) -> dict[str, str | None]:
+        items = self._loop_errors.copy().items()
+        return {name: text for (name, stop), text in items if not (stop and stop.is_set())}
+
+    def _start_loop(
+        self,
+        name: str,
+        action: Callable[[], None],
+        interval_seconds: float,
+        stop: threading.Event | None = None,
+    ) -> None:
         def report_error(message: str | None) -> None:
-            self._background_errors[name] = message
+            self._loop_errors[name, stop] = message
 
         # No backoff: a failed poll costs no more than another, and the lease must not expire.
         start_loop(
             name,
             action,
             interval_seconds,
+            stop=stop,
             max_delay_seconds=interval_seconds,
             report_error=report_error,
         )

@@ -12,6 +12,7 @@ from fidsync.rpc.workers import WorkerChannel
 from fidsync.sender.tasks.context import TaskContext
 from fidsync.sender.tasks.handlers import HANDLERS, execute_task
 from fidsync.sender.uplink import Uplink
+from fidsync.source.factory import reopen_source
 from fidsync.source.interface import Source
 
 
@@ -35,7 +36,7 @@ class TaskServer:
         self.isolation_error: str | None = None
         self._suspect_names: list[str] | None = None
         self._consumer = config.replication.consumer
-        self._source = source
+        self.source = source
         self._uplink = uplink
 
     def take_suspects(self) -> list[str] | None:
@@ -51,11 +52,11 @@ class TaskServer:
             raise UnreachableError(error)
         with telemetry.measure("task", type(task).__name__):
             tracing.annotate_span(window_id=task.window.plan_id)
-            context = TaskContext(task.window, self._source, self._consumer, self._uplink)
+            context = TaskContext(task.window, self.source, self._consumer, self._uplink)
             try:
                 return execute_task(context, task)
             except (CancelledError, UnreachableError):
-                self._suspect_names = self._source.list_down_servers()
+                self._suspect_names = context.source.list_down_servers()
                 raise
 
 
@@ -79,10 +80,17 @@ def serve_tasks(
         uplink.queue.max_bytes_per_second = state.max_bytes_per_second
         tasks.isolation_error = state.isolation_error
 
-    process_index = channel.worker_index * len(config.senders) + config.senders.index(node)
+    def get_process_index() -> int:
+        return channel.worker_index * len(config.senders) + config.senders.index(node)
+
+    def apply_config(new_config: Config) -> None:
+        nonlocal config
+        tasks.source, config = reopen_source(tasks.source, config, new_config), new_config
+        uplink.set_receivers(config, get_process_index())
+
     # For a pause, the coordinator cancels the tasks.
-    uplink = Uplink(config, lambda: None, process_index)
+    uplink = Uplink(config, lambda: None, get_process_index())
     tasks = TaskServer(config, source, uplink)
     channel.serve_requests(
-        node.address, config.primary_tls, tasks.handlers, create_report, apply_state
+        node.address, config.primary_tls, tasks.handlers, create_report, apply_state, apply_config
     )

@@ -1,8 +1,13 @@
 """Selects the adapter for the configured source."""
 
+import time
+
+from fidsync.background import start_thread
 from fidsync.config import Config, SimulatorConfig
 from fidsync.source.interface import Source
 from fidsync.source.simulator.adapter import SimulatorSource
+
+_CLOSE_DELAY_SECONDS = 600.0  # The deadline of a call.
 
 
 def open_source(config: Config) -> Source:
@@ -16,3 +21,16 @@ def open_source(config: Config) -> Source:
     from fidsync.source.lustre.adapter import LustreSource
 
     return LustreSource(config.source, config.primary_tls, config.replication.consumer)
+
+
+def reopen_source(source: Source, old_config: Config, config: Config) -> Source:
+    """Return `source`, or a new adapter if the servers differ. Running work keeps the old one."""
+
+    def close_later() -> None:
+        time.sleep(_CLOSE_DELAY_SECONDS)
+        source.close()
+
+    if config.source == old_config.source:
+        return source
+    start_thread(close_later)
+    return open_source(config)

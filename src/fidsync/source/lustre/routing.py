@@ -62,7 +62,7 @@ class Router:
             raise UnknownServerError(
                 f"{self._config.file_system} has {', '.join(metadata_targets)}, but the "
                 f"configuration has {', '.join(self.metadata_targets)}; correct "
-                "source.metadata_target_count or source.retired_targets, and restart the senders"
+                "source.metadata_target_count or source.retired_targets, and run `fidsync reload`"
             )
         return targets
 

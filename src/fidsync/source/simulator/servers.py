@@ -68,7 +68,7 @@ class Servers(Connections):
             change = "retired" if server_id in self.clients else "added"
             raise UnknownServerError(
                 f"source server {membership.members[server_id].name} was {change}; "
-                "update [source] in the configuration, and restart the senders"
+                "update [source] in the configuration, and run `fidsync reload`"
             )
         return membership
 

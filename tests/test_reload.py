@@ -1,0 +1,326 @@
+"""The procedures of docs/reconfiguration.md, through the command line."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import urllib.request
+
+import psutil
+import pytest
+
+from fidsync.cluster.topology import ClusterOptions, apply_options, find_free_addresses
+from fidsync.config import ADDRESS_KEYS, find_node, read_settings
+from fidsync.encoding import encode_msgpack
+from fidsync.errors import ConfigurationError
+from fidsync.monitoring.dashboard import History
+from fidsync.monitoring.settings import RunningStatusReader
+from fidsync.protocol.receiver import ListReceivers
+from fidsync.protocol.sender import GetSenderStatus
+from fidsync.protocol.settings import GetSettings, Reload
+from fidsync.rpc.client import Client
+from fidsync.sim.client import SimulatorClient
+from fidsync.sim.disk import format_disk
+from tests.support.backup import MANUAL_CUTS, assert_backup_equals_source, read_manifest
+from tests.support.cli import run_fidsync, start_fidsync
+from tests.support.waiting import wait_until
+
+
+def edit_file(cluster, **options):
+    """Change only the file, as an operator's editor does."""
+    nodes = [*cluster.config.list_nodes(), cluster.get_node("link")]
+    used_addresses = {getattr(node, key, None) for node in nodes for key in ADDRESS_KEYS}
+    settings, addresses = read_settings(cluster.config_path), find_free_addresses(used_addresses)
+    options = ClusterOptions(**options)
+    cluster.write_settings(apply_options(cluster.directory, settings, options, addresses))
+
+
+def remove_node(cluster, name):
+    key = f"{cluster.get_node(name).role}s"
+    tables = read_settings(cluster.config_path)[key]
+    cluster.update_settings({key: [table for table in tables if table["name"] != name]})
+
+
+def reload_nodes(cluster, **options):
+    return {item["name"]: item["result"] for item in cluster.run_json("reload", **options)}
+
+
+def list_process_ids(cluster, *names):
+    processes = [psutil.Process(cluster.get_node(name).get_pid()) for name in names]
+    return {item.pid for process in processes for item in [process, *process.children()]}
+
+
+def call_node(cluster, name, request):
+    config = cluster.config
+    return Client(find_node(config.list_nodes(), name).address, config.primary_tls).call(request)
+
+
+def find_coordinator(cluster):
+    nodes = cluster.get_status()["nodes"]
+    return next((node["name"] for node in nodes if node["is_coordinator"]), None)
+
+
+def list_alerts(cluster):
+    return "\n".join(alert["message"] for alert in cluster.get_status()["alerts"])
+
+
+def read_metrics(cluster, name):
+    address = find_node(cluster.config.list_nodes(), name).metrics_address
+    with urllib.request.urlopen(f"http://{address}/metrics") as response:
+        return response.read().decode()
+
+
+@contextlib.contextmanager
+def run_under_load(cluster):
+    """No node may log a defect, and the backup must equal the source afterwards."""
+    arguments = ["--rate", 200, "--duration", 600, "--jobs", 8, "--json"]
+    cluster.run("sync")
+    options = {"stdout": subprocess.PIPE}
+    with start_fidsync("sim", "load", "-c", cluster.config_path, *arguments, **options) as load:
+        wait_until(lambda: cluster.get_status()["recent_points"][0]["record_count"])
+        yield
+        load.terminate()
+        assert json.load(load.stdout)["change_count"]
+    cluster.run("verify", "--against-source")
+    cluster.run("check")
+    assert not list_alerts(cluster)
+    for path in (cluster.directory / "logs").iterdir():
+        assert not re.search("internal error|Traceback", path.read_text()), path
+
+
+def test_senders_are_added_and_removed(create_cluster):
+    cluster = create_cluster(workers=1)
+    with run_under_load(cluster):
+        old_ids = list_process_ids(cluster, "sender0", "receiver0")
+        edit_file(cluster, senders=2)
+        cluster.start_nodes("sender1")
+        assert "sender0: it runs with another value of senders" in list_alerts(cluster)
+        assert reload_nodes(cluster)["sender0"] == "reloaded"
+        wait_until(lambda: call_node(cluster, "sender1", GetSenderStatus()).sent_bytes)
+        assert list_process_ids(cluster, "sender0", "receiver0") == old_ids
+
+        old_ids = list_process_ids(cluster, "sender1", "receiver0")
+        coordinator = cluster.get_node("sender0")
+        remove_node(cluster, "sender0")
+        assert "sender0: it is running, but the configuration omits it" in list_alerts(cluster)
+        assert reload_nodes(cluster)["sender0"] == "removed"
+        cluster.run("sync")
+        wait_until(lambda: not coordinator.get_pid())
+        assert list_process_ids(cluster, "sender1", "receiver0") == old_ids
+
+
+def test_removed_coordinator_hands_over_its_lease(create_cluster):
+    cluster = create_cluster({"replication": {"lease_timeout_seconds": 3600}}, senders=2)
+    remove_node(cluster, wait_until(lambda: find_coordinator(cluster)))
+    reload_nodes(cluster)
+    cluster.run("sync", "--timeout", 60)
+
+
+def test_receivers_are_added_and_removed(create_cluster):
+    cluster = create_cluster(workers=1)
+    with run_under_load(cluster):
+        old_ids = list_process_ids(cluster, "sender0", "receiver0")
+        edit_file(cluster, receivers=2)
+        cluster.start_nodes("receiver1")
+        assert reload_nodes(cluster)["receiver0"] == "reloaded"
+        wait_until(lambda: len(call_node(cluster, "receiver1", ListReceivers())) == 2)
+        wait_until(lambda: 'request="PutObject"' in read_metrics(cluster, "receiver1"))
+        assert list_process_ids(cluster, "sender0", "receiver0") == old_ids
+
+        old_ids = list_process_ids(cluster, "sender0", "receiver1")
+        leader = cluster.get_node("receiver0")
+        remove_node(cluster, "receiver0")
+        assert reload_nodes(cluster)["receiver0"] == "removed"
+        wait_until(lambda: not leader.get_pid())
+        cluster.run("sync")
+        wait_until(lambda: cluster.get_status()["nodes"][1]["is_leader"])
+        assert list_process_ids(cluster, "sender0", "receiver1") == old_ids
+
+
+@pytest.mark.parametrize(("name", "option"), [("oss2", "storage_nodes"), ("mds2", "shards")])
+def test_source_server_is_added_and_retired(create_cluster, name, option):
+    cluster = create_cluster(senders=2, workers=1)
+    history = History(RunningStatusReader(cluster.config_path, 1))
+
+    def add_server(name, server_count):
+        edit_file(cluster, **{option: server_count})
+        format_disk(source := cluster.config.source, find_node(source.list_servers(), name))
+        cluster.start_nodes(name)
+
+    with run_under_load(cluster):
+        old_ids = list_process_ids(cluster, "sender0", "sender1", "receiver0")
+        add_server(name, 3)
+        cluster.run("sim", "drain", "--name", name)  # It must stay empty.
+        assert reload_nodes(cluster)["receiver0"] == "unchanged"
+        history.take_sample()
+        cluster.run("sync")
+        cluster.run("sim", "drain", "--retire", "--name", name)
+        cluster.kill_node(name)
+        edit_file(cluster, retired_names=(name,))
+        assert reload_nodes(cluster)["sender1"] == "reloaded"
+        cluster.run("sync")
+
+        add_server(name.replace("2", "3"), 3)
+        reload_nodes(cluster)
+        with SimulatorClient(cluster.config) as client:
+            client.mkdir("/new", shard_index=3 if option == "shards" else 0)
+            client.write_file("/new/striped", os.urandom(4 << 20))
+        cluster.run("sync")
+        history.take_sample()
+        assert list_process_ids(cluster, "sender0", "sender1", "receiver0") == old_ids
+    shard_count = len(json.loads(history.encode_document())["status"]["shards"])
+    assert shard_count == len(cluster.config.source.list_shard_indexes())
+
+
+def test_paths_change_only_with_a_reload(create_cluster):
+    cluster = create_cluster({"paths": {"exclude": ["/old"]}}, senders=2)
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/old", "/new"):
+            client.write_file(path, os.urandom(100_000))
+    with run_under_load(cluster):
+        cluster.update_settings({"paths": {"exclude": ["/new", "/jobs"]}})
+        cluster.run("sync", "--path", "/new")
+        assert "is excluded" in cluster.run("sync", "--path", "/old", expected_exit_code=2).stderr
+        output = cluster.run("check", expected_exit_code=3).stdout
+        assert re.search(r"error +sender\[0-1\] +it runs with .* paths.exclude", output)
+        assert "sender[0-1]: it runs with" in cluster.run("status", expected_exit_code=None).stdout
+
+        reload_nodes(cluster)
+        cluster.run("sync", "--path", "/old")
+        cluster.run("sync", "--path", "/new", expected_exit_code=2)
+        cluster.update_settings({"paths": {"exclude": [], "priority": ["/new"]}})
+        reload_nodes(cluster)
+    assert_backup_equals_source(cluster)
+
+
+def test_restarted_worker_and_stopped_node_get_the_new_servers(create_cluster):
+    cluster = create_cluster(senders=2, workers=1)
+    cluster.kill_node("sender1")
+    edit_file(cluster, storage_nodes=3)
+    format_disk(source := cluster.config.source, source.storage_servers[2])
+    cluster.start_nodes("oss2")
+    results = reload_nodes(cluster, expected_exit_code=3)
+    assert (results["sender0"], results["sender1"]) == ("reloaded", "failed")
+
+    [worker] = psutil.Process(cluster.get_node("sender0").get_pid()).children()
+    worker.kill()
+    wait_until(lambda: call_node(cluster, "sender0", GetSenderStatus()).errors)
+    wait_until(lambda: not call_node(cluster, "sender0", GetSenderStatus()).errors)
+    with SimulatorClient(cluster.config) as client:
+        client.write_file("/striped", os.urandom(4 << 20))
+    assert_backup_equals_source(cluster)
+    cluster.start_nodes("sender1")
+    cluster.run("check")
+
+
+def test_paused_node_that_missed_the_reload_is_reported_by_its_peers(create_cluster):
+    cluster = create_cluster({"monitoring": {"poll_interval_seconds": 0.2}}, senders=2)
+    cluster.update_settings({"paths": {"exclude": ["/a"]}})
+    cluster.get_node("sender1").send_signal(signal.SIGSTOP)
+    assert reload_nodes(cluster, expected_exit_code=3)["sender1"] == "failed"
+    cluster.get_node("sender1").send_signal(signal.SIGCONT)
+    expected = "sender1: it differs from sender0 in paths.exclude"
+    wait_until(lambda: expected in cluster.read_log("sender0"))
+    assert reload_nodes(cluster)["sender1"] == "reloaded"
+    cluster.run("check")
+
+
+def test_status_judges_by_the_running_objective(create_cluster):
+    cluster = create_cluster(
+        {"replication": MANUAL_CUTS, "monitoring": {"max_point_age_seconds": 0.001}}
+    )
+    cluster.run("sync")
+    reader = RunningStatusReader(cluster.config_path, 1)  # That of the dashboard.
+    datasets = [{"name": "home", "path": "/"}]
+    cluster.update_settings({"monitoring": {"max_point_age_seconds": 900}, "datasets": datasets})
+    assert cluster.get_status()["state"] == reader.read_status().state == "lagging"
+    assert re.search(
+        r"Versions: +\d\S+ on receiver0,sender0", cluster.run("status", expected_exit_code=3).stdout
+    )
+    reload_nodes(cluster)
+    assert cluster.get_status()["state"] == reader.read_status().state == "ok"
+    assert [dataset.name for dataset in reader.config.datasets] == ["home"]
+    for name in ("sender0", "receiver0"):
+        wait_until(lambda name=name: re.search(r"age\w* 900.0", read_metrics(cluster, name)))
+
+
+def test_longer_retention_applies_and_a_shorter_one_needs_prune(cluster):
+    def reload_retention(seconds):
+        cluster.update_settings({"retention": {"keep_all_seconds": seconds}})
+        reload_nodes(cluster)
+
+    cluster.run("sync")
+    old_ids = list_process_ids(cluster, "receiver0")
+    reload_retention(7200)
+    wait_until(
+        lambda: (policy := read_manifest(cluster).retention) and policy.keep_all_seconds == 7200
+    )
+    reload_retention(60)
+    wait_until(lambda: "prune --save-retention" in list_alerts(cluster))
+    assert read_manifest(cluster).retention.keep_all_seconds == 7200
+    assert list_process_ids(cluster, "receiver0") == old_ids
+
+
+def test_refusals_change_nothing_and_reveal_no_secret(create_cluster, tmp_path):
+    def get_refusal(path):
+        message = run_fidsync("reload", "-c", path, expected_exit_code=2).stderr
+        assert "SECRET" not in message
+        return message
+
+    url = "http://127.0.0.1:9/SECRET"
+    cluster = create_cluster({"monitoring": {"webhook_url": url, "poll_interval_seconds": 3600}})
+    client = Client(cluster.config.senders[0].address, cluster.config.primary_tls)
+    before = client.call(GetSettings(includes_details=True))
+    assert b"SECRET" not in encode_msgpack(before)
+    original = shutil.copy(cluster.config_path, tmp_path)
+
+    cluster.update_settings({"paths": {"exclude": ["/a"]}})
+    assert "sender0: the file on its host differs in paths.exclude" in get_refusal(original)
+    with pytest.raises(ConfigurationError, match="has changed during the reload"):
+        client.call(Reload(before.digests))
+
+    cluster.update_settings({"monitoring": {"webhook_url": f"{url}2"}, "cache": {"directory": "x"}})
+    edit_file(cluster, workers=2, backlog_cap=5)
+    message = get_refusal(cluster.config_path)
+    for key in (
+        "webhook_url",
+        "cache.directory",
+        "backlog_cap_records",
+        "its worker_count; restart",
+    ):
+        assert key in message
+    assert "SECRET" not in cluster.run("check", expected_exit_code=3).stdout + list_alerts(cluster)
+
+    text = cluster.config_path.read_text()
+    try:
+        for old, new, cause in [("exclude", "exlude", "`exlude`"), ("T2", r"T\u0000", "NUL")]:
+            cluster.config_path.write_text(text.replace(old, new))
+            assert cause in get_refusal(cluster.config_path) and cause in get_refusal(original)
+    finally:
+        cluster.config_path.write_text(text)
+    assert client.call(GetSettings()).digests == before.digests
+
+
+def test_last_running_sender_is_not_removed(create_cluster):
+    cluster = create_cluster(senders=2)
+    cluster.kill_node("sender1")
+    tables = read_settings(cluster.config_path)["senders"]
+    remove_node(cluster, "sender0")
+    try:
+        assert "start one" in cluster.run("reload", expected_exit_code=1).stderr
+    finally:
+        cluster.update_settings({"senders": tables})
+    assert cluster.get_node("sender0").get_pid()
+
+
+def test_cluster_up_adds_and_removes_nodes_without_a_restart(cluster):
+    old_ids = list_process_ids(cluster, "sender0", "receiver0", "link")
+    for count in (2, 1):
+        options = ["--senders", count, "--receivers", count, "--storage-nodes", 1 + count]
+        run_fidsync("cluster", "up", cluster.directory, *options)
+        cluster.run("sync")
+        cluster.run("check")
+    assert list_process_ids(cluster, "sender0", "receiver0", "link") == old_ids
