@@ -28,6 +28,7 @@ SLOW_TEST_PREFIXES = (
     *LATENCY_SENSITIVE_PREFIXES,
     "tests/test_backup_site.py",
     "tests/test_runbook.py",
+    "tests/test_reload.py",
     "tests/cli/",
     "tests/monitoring/",
     "tests/sender/",

@@ -8,49 +8,38 @@ import shutil
 import signal
 import subprocess
 import urllib.request
+from unittest import mock
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
-from fidsync.cluster.topology import ClusterOptions, apply_options, find_free_addresses
-from fidsync.config import ADDRESS_KEYS, find_node, read_settings
+from fidsync.config import PathsConfig, find_node, read_settings
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.dashboard import History
 from fidsync.monitoring.settings import RunningStatusReader
 from fidsync.protocol.receiver import ListReceivers
-from fidsync.protocol.sender import GetSenderStatus
+from fidsync.protocol.sender import GetSenderStatus, Sync
 from fidsync.protocol.settings import GetSettings, Reload
 from fidsync.rpc.client import Client
+from fidsync.rpc.workers import WorkerGroup
+from fidsync.sender.coordinator import sync_requests
+from fidsync.sender.node import Sender
 from fidsync.sim.client import SimulatorClient
-from fidsync.sim.disk import format_disk
 from tests.support.backup import MANUAL_CUTS, assert_backup_equals_source, read_manifest
 from tests.support.cli import run_fidsync, start_fidsync
+from tests.support.reconfiguration import (
+    edit_file,
+    list_process_ids,
+    remove_node,
+    start_added_server,
+)
 from tests.support.waiting import wait_until
-
-
-def edit_file(cluster, **options):
-    """Change only the file, as an operator's editor does."""
-    nodes = [*cluster.config.list_nodes(), cluster.get_node("link")]
-    used_addresses = {getattr(node, key, None) for node in nodes for key in ADDRESS_KEYS}
-    settings, addresses = read_settings(cluster.config_path), find_free_addresses(used_addresses)
-    options = ClusterOptions(**options)
-    cluster.write_settings(apply_options(cluster.directory, settings, options, addresses))
-
-
-def remove_node(cluster, name):
-    key = f"{cluster.get_node(name).role}s"
-    tables = read_settings(cluster.config_path)[key]
-    cluster.update_settings({key: [table for table in tables if table["name"] != name]})
 
 
 def reload_nodes(cluster, **options):
     return {item["name"]: item["result"] for item in cluster.run_json("reload", **options)}
-
-
-def list_process_ids(cluster, *names):
-    processes = [psutil.Process(cluster.get_node(name).get_pid()) for name in names]
-    return {item.pid for process in processes for item in [process, *process.children()]}
 
 
 def call_node(cluster, name, request):
@@ -145,14 +134,9 @@ def test_source_server_is_added_and_retired(create_cluster, name, option):
     cluster = create_cluster(senders=2, workers=1)
     history = History(RunningStatusReader(cluster.config_path, 1))
 
-    def add_server(name, server_count):
-        edit_file(cluster, **{option: server_count})
-        format_disk(source := cluster.config.source, find_node(source.list_servers(), name))
-        cluster.start_nodes(name)
-
     with run_under_load(cluster):
         old_ids = list_process_ids(cluster, "sender0", "sender1", "receiver0")
-        add_server(name, 3)
+        start_added_server(cluster, name, **{option: 3})
         cluster.run("sim", "drain", "--name", name)  # It must stay empty.
         assert reload_nodes(cluster)["receiver0"] == "unchanged"
         history.take_sample()
@@ -163,7 +147,7 @@ def test_source_server_is_added_and_retired(create_cluster, name, option):
         assert reload_nodes(cluster)["sender1"] == "reloaded"
         cluster.run("sync")
 
-        add_server(name.replace("2", "3"), 3)
+        start_added_server(cluster, name.replace("2", "3"), **{option: 3})
         reload_nodes(cluster)
         with SimulatorClient(cluster.config) as client:
             client.mkdir("/new", shard_index=3 if option == "shards" else 0)
@@ -196,12 +180,50 @@ def test_paths_change_only_with_a_reload(create_cluster):
     assert_backup_equals_source(cluster)
 
 
+@pytest.mark.parametrize("change", ["paths", "servers"])
+def test_reload_during_a_backfill_job_loses_no_data(create_cluster, change):
+    settings = {"paths": {"exclude": ["/late"]}, "replication": {"window_budget_seconds": 0.2}}
+    cluster = create_cluster(settings, senders=2)
+    cluster.run("sync")
+    cluster.run("limit", "200kB/s")
+    with SimulatorClient(cluster.config) as client:
+        for path in ("/late", "/burst"):
+            client.write_file(path, os.urandom(20 << 20))
+    wait_until(lambda: read_manifest(cluster).backfill)
+    if change == "paths":
+        cluster.update_settings({"paths": {"exclude": []}})
+    else:
+        start_added_server(cluster, "oss2", storage_nodes=3)
+    reload_nodes(cluster)
+    cluster.run("sync", "--timeout", 3, expected_exit_code=1)  # No point may be complete yet.
+    cluster.run("limit", "off")
+    assert_backup_equals_source(cluster, [] if change == "paths" else [b"late"])
+
+
+def test_sync_waits_for_the_cycle_that_began_with_other_paths(create_cluster, monkeypatch):
+    config = create_cluster(start=False).config
+    monkeypatch.setattr(sync_requests, "_POLL_SECONDS", 0)
+    source = mock.MagicMock(shards=[mock.MagicMock()])
+    sender = Sender(config, config.senders[0], source, WorkerGroup([], None))
+    sender._load_controls = sender._check_coordinator = lambda: None
+    requests = sender._coordinator.sync_requests
+
+    def is_answered_by_next_cut():
+        sender._poll_sync(Sync("request", keep_snapshot=False))
+        requests.assign_cut("cut")
+        return requests.has_waiting_request()
+
+    sender.apply_config(replace(config, paths=PathsConfig(exclude=["/a"])))
+    assert not is_answered_by_next_cut()
+    assert sender._coordinator.jobs.config == config
+    sender._update_coordinator()
+    assert is_answered_by_next_cut()
+
+
 def test_restarted_worker_and_stopped_node_get_the_new_servers(create_cluster):
     cluster = create_cluster(senders=2, workers=1)
     cluster.kill_node("sender1")
-    edit_file(cluster, storage_nodes=3)
-    format_disk(source := cluster.config.source, source.storage_servers[2])
-    cluster.start_nodes("oss2")
+    start_added_server(cluster, "oss2", storage_nodes=3)
     results = reload_nodes(cluster, expected_exit_code=3)
     assert (results["sender0"], results["sender1"]) == ("reloaded", "failed")
 
@@ -270,8 +292,10 @@ def test_refusals_change_nothing_and_reveal_no_secret(create_cluster, tmp_path):
         assert "SECRET" not in message
         return message
 
-    url = "http://127.0.0.1:9/SECRET"
-    cluster = create_cluster({"monitoring": {"webhook_url": url, "poll_interval_seconds": 3600}})
+    cluster = create_cluster(start=False)
+    url = f"http://{cluster.config.receivers[0].metrics_address}/SECRET"
+    cluster.update_settings({"monitoring": {"webhook_url": url}})
+    cluster.start_nodes()
     client = Client(cluster.config.senders[0].address, cluster.config.primary_tls)
     before = client.call(GetSettings(includes_details=True))
     assert b"SECRET" not in encode_msgpack(before)

@@ -63,6 +63,7 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
     ),
+    Invocation("benchmarks/reload.py", "--files 200 --rate 100 --rounds 1 --workers 0"),
     Invocation("benchmarks/pack_sizes.py", "--gigabytes 0.03 --delay 0 --workers 0"),
     Invocation("benchmarks/cached_lookups.py", "--files 20000 --hosts 2", "WARM_BATCH_COUNT = 1"),
     Invocation(

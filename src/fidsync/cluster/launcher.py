@@ -90,7 +90,7 @@ class LocalCluster:
             self._reload_nodes(nodes)
 
     def _reload_nodes(self, old_nodes: list[Node]) -> None:
-        """Stop the removed nodes. If replication runs, start the added ones and make it use them."""
+        """Stop the removed nodes. If replication runs, start the added ones, and reload."""
         nodes = self.list_nodes()
         old_names, names = ({node.name for node in items} for items in (old_nodes, nodes))
         stop_nodes([node for node in old_nodes if node.name not in names])

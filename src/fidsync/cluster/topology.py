@@ -1,6 +1,7 @@
 """Turns the options of `cluster up` into the keys of a configuration file."""
 
 import copy
+import itertools
 import secrets
 import socket
 import uuid
@@ -124,10 +125,13 @@ def apply_options(
     ]:
         if node_count is not None:
             nodes = settings.get(f"{role}s", [])[:node_count]
+            used_names = {node["name"] for node in nodes}  # The operator can have removed any.
+            names = (f"{role}{index}" for index in itertools.count(len(nodes)))
+            new_names = itertools.filterfalse(used_names.__contains__, names)
             settings[f"{role}s"] = nodes + [
-                {"name": f"{role}{index}", **{key: next(addresses) for key in address_keys}}
+                {"name": name, **{key: next(addresses) for key in address_keys}}
                 | {"worker_count": nodes[0].get("worker_count", 0) if nodes else 0}
-                for index in range(len(nodes), node_count)
+                for name in itertools.islice(new_names, node_count - len(nodes))
             ]
         if options.workers is not None:
             for node in settings.get(f"{role}s", []):

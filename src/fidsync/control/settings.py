@@ -45,6 +45,9 @@ def is_reloadable(key: str) -> bool:
 def compute_digests(config: Config, role: Role, includes_local_paths: bool = False) -> Digests:
     """Hash the settings that nodes of `role` use. Local paths may differ between hosts."""
     settings = msgspec.to_builtins(config)
+    for name, section in msgspec.structs.asdict(config).items():
+        if isinstance(section, msgspec.Struct):  # `to_builtins` omits the keys that are UNSET.
+            settings[name] = dict.fromkeys(section.__struct_fields__) | settings[name]
     settings = settings if includes_local_paths else _omit_local_paths(settings)
     return {
         key: hashlib.blake2b(msgspec.json.encode(value), digest_size=16).digest()
