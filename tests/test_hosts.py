@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from fidsync.config import CONFIG_VARIABLE, load_config, parse_config, read_settings
+from fidsync.config import CONFIG_VARIABLE, parse_config, read_config, read_settings
 from fidsync.errors import ConfigurationError
 from fidsync.hosts import fold_messages
 from tests.support.cli import run_fidsync
@@ -26,7 +26,7 @@ def parse_senders(path, *tables):
 
 
 def test_documented_lab_has_430_nodes_in_60_lines(lab_path):
-    config = load_config(lab_path)
+    config = read_config(lab_path)
     assert len(config.list_nodes()) >= 430 and len(lab_path.read_text().splitlines()) <= 60
     addresses = {node.name: node.address for node in config.list_nodes()}
     assert addresses["oss042"] == "oss042:7300"

@@ -232,7 +232,7 @@ def test_unreachable_source_servers_are_named():
         shards={0: UnreachableError("refused")}, backup=create_backup(unavailable_servers=["oss1"])
     )
     assert status.unreachable_servers == ["mds0", "oss1"]
-    assert "Servers down:    mds0, oss1" in format_status(status)
+    assert "Servers down:    mds0,oss1" in format_status(status)
 
 
 def test_only_lasting_changes_are_reported():
