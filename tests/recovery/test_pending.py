@@ -78,3 +78,15 @@ def test_recorded_damage_is_marked_and_not_exact(model, run_command):
         assert list(map(PendingTree(view).is_exact, [b"/damaged", b"/intact"])) == [False, True]
     assert run_command("points").stdout.count("damaged") == 2
     assert "file" in run_command("ls", "/damaged", expected_exit_code=3).stderr
+
+
+def test_older_link_of_a_pending_file_hides_no_exact_point_of_its_new_name(model):
+    model.add_file("name", b"old")
+    model.publish()
+    model.pending[model.add_file("other")] = 1
+    model["name"].write_chunk(0, b"new")
+    exact_id = model.publish()
+    model.link("other", "name")
+    model.publish()
+    manifest = model.repository.read_manifest()
+    assert find_exact_point(model.repository, manifest, [b"/name"]).point_id == exact_id

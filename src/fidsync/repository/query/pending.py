@@ -72,7 +72,11 @@ class PendingTree:
             visited_fids.add(fid)
             if fid in (self.unread_fids if is_above else self.fids):
                 result = min(result, max(link_point_id, start_ids[fid]))
-            stack += [(child, depth + 1, max(link_point_id, id_)) for child, id_ in children[fid]]
+            stack += [
+                (child_fid, depth + 1, max(link_point_id, point_id))
+                for name, child_fid, point_id in children[fid]
+                if not is_above or name == names[depth]
+            ]
         return result
 
     def _is_damaged(self, path_fids: list[int], depth: int) -> bool:
@@ -93,12 +97,12 @@ class PendingTree:
         return read_ancestor_links(functools.partial(read_links, self._view), self.fids)
 
     @functools.cached_property
-    def _children(self) -> dict[int, list[tuple[int, int]]]:
-        """The FID and the point ID of each of `_links`, by parent FID."""
+    def _children(self) -> dict[int, list[tuple[bytes, int, int]]]:
+        """The name, the FID and the point ID of each of `_links`, by parent FID."""
         children = defaultdict(list)
         links = self._view.lookup_entries(self._links)
-        for parent_fid, fid, point_id in links["parent_fid", "fid", "point_id"].iter_rows():
-            children[parent_fid].append((fid, point_id))
+        for parent_fid, name, fid, point_id, _ in links.iter_rows():
+            children[parent_fid].append((name, fid, point_id))
         return children
 
     @functools.cached_property
