@@ -35,3 +35,17 @@ tests:
       - expr: *firing
         eval_time: 6m
         exp_samples: [{labels: '{alertname="FidsyncDegraded"}', value: 1}]
+
+  - name: only the dataset that misses its objective alerts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="fidsync"}', values: 1x10}
+      - {series: 'fidsync_state{job="fidsync",state="ok"}', values: 1x10}
+      - {series: 'fidsync_dataset_exact_age_seconds{job="fidsync",dataset="ocean"}', values: 2+60x10}
+      - {series: 'fidsync_dataset_exact_age_seconds{job="fidsync",dataset="ice"}', values: 2+60x10}
+      - {series: 'fidsync_dataset_max_age_seconds{job="fidsync",dataset="ocean"}', values: 120x10}
+      - {series: 'fidsync_dataset_max_age_seconds{job="fidsync",dataset="ice"}', values: 3600x10}
+    promql_expr_test:
+      - expr: count by (alertname, dataset) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="FidsyncDatasetStale", dataset="ocean"}', value: 1}]

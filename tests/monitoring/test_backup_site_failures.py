@@ -39,7 +39,7 @@ def read_alerts(model, tls):
         observer = Observer(config, 1, node)
 
         def read_alerts():
-            return evaluate_status(observer.observe_sites(), config).alerts
+            return evaluate_status(observer.observe_sites(config), config).alerts
 
         wait_until(lambda: has_stale_alert(read_alerts()))
         yield read_alerts

@@ -169,7 +169,7 @@ def test_senders_with_different_settings_are_an_error(tls, changes, expected_key
         stack.enter_context(mock.patch.object(observer, "_query_state", return_value=None))
         senders = [start_sender("sender0"), start_sender("sender1", **changes)]
         config = replace(CONFIG, senders=senders, primary_tls=tls)
-        observation = observer.Observer(config, 1, senders[0]).observe_sites()
+        observation = observer.Observer(config, 1, senders[0]).observe_sites(config)
     alerts = [
         item for item in evaluate_status(observation, config).alerts if item.name == "node_error"
     ]

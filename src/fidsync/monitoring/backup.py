@@ -15,12 +15,20 @@ from fidsync.control.progress import RepositoryProgress, get_progress
 from fidsync.control.state import WalkProgress, summarize_walk
 from fidsync.monitoring.cache import CachedQuery
 from fidsync.monitoring.capacity import Capacity, measure_capacity
+from fidsync.monitoring.datasets.tracker import PathTracker
 from fidsync.monitoring.inconsistency import find_inconsistency
-from fidsync.monitoring.model import Inconsistency, LinkUsage, PointSummary, Subtree
+from fidsync.monitoring.model import (
+    Inconsistency,
+    LinkUsage,
+    PathReport,
+    PathState,
+    PointSummary,
+    Subtree,
+)
 from fidsync.monitoring.pending import PendingObserver, PendingStatus, find_pending_subtrees
 from fidsync.monitoring.usage import measure_link_usage
 from fidsync.protocol.receiver import summarize_manifest
-from fidsync.repository.format.manifest import Manifest, MassDeletion
+from fidsync.repository.format.manifest import Manifest, MassDeletion, Point
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.automatic_holds import (
@@ -32,7 +40,10 @@ from fidsync.rpc.router import Handlers
 
 T = TypeVar("T")
 
+PATH_WAIT_SECONDS = 60.0
+
 _POLL_REUSE_SECONDS = 1.0
+_POLL_WAIT_SECONDS = 0.25  # For the search of the paths of a request that is not interactive.
 _MAX_RECEIVER_SKEW_NS = 5 * 10**9
 _WAIT_SECONDS = 2.0  # For all cached queries of a request. Well below the caller's timeout.
 
@@ -65,11 +76,20 @@ class BackupStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     pending: PendingStatus = PendingStatus()
     link_usage: LinkUsage | None = None
     capacity: Capacity | None = None
+    path_reports: dict[bytes, PathReport] = {}  # Only the leader has them.
 
 
 class GetBackupStatus(CrossSiteRequest[BackupStatus]):
     point_count: int
     is_interactive: bool = False  # Worth a short wait for current usage figures.
+    paths: list[bytes] = []  # Normalized.
+    max_path_delay_seconds: float = 0.0  # An older search of `paths` is repeated at any cost.
+
+
+class GetPathReport(CrossSiteRequest[PathReport]):
+    """The reply waits for a search of the newest manifest, for up to `PATH_WAIT_SECONDS`."""
+
+    path: bytes
 
 
 class ListPendingSubtrees(CrossSiteRequest[list[Subtree] | None]):
@@ -91,12 +111,9 @@ class PointAgeTracker:
         self._previous_read_time = -math.inf
         self._unknown_cut_time_ns: int | None = None  # Of the last cut whose age nothing bounds.
 
-    def is_age_unknown(self, manifest: Manifest) -> bool:
-        """Whether the age rests on a wall clock that precedes the publication of the point."""
-        point, unknown_time_ns = (
-            manifest.newest_point or manifest.last_point,
-            self._unknown_cut_time_ns,
-        )
+    def is_age_unknown(self, point: Point | None) -> bool:
+        """Whether the age rests on a wall clock that precedes the publication of `point`."""
+        unknown_time_ns = self._unknown_cut_time_ns
         return bool(point and unknown_time_ns is not None and point.cut_time_ns <= unknown_time_ns)
 
     def measure_ages(self, manifest: Manifest, read_time: float) -> tuple[float, float] | None:
@@ -143,6 +160,7 @@ class BackupObserver:
     def __init__(self, repository: Repository, is_leader: Callable[[], bool]) -> None:
         self.handlers: Handlers = {
             GetBackupStatus: self._get_status,
+            GetPathReport: self._get_path_report,
             ListPendingSubtrees: self._list_pending_subtrees,
         }
         self._repository = repository
@@ -155,6 +173,7 @@ class BackupObserver:
         self._link_usage = self._cache_query(measure_link_usage)
         self._pending_subtrees = self._cache_query(find_pending_subtrees)
         self._capacity = self._cache_query(measure_capacity)
+        self._paths = PathTracker(repository)
 
     def _cache_query(self, query: Callable[[Repository, Manifest], T]) -> CachedQuery[T]:
         apply_query = functools.partial(query, self._repository)
@@ -184,7 +203,9 @@ class BackupObserver:
                 )
             )
             age_seconds, partial_age_seconds = self._measure_ages(manifest, read_time)
-            is_age_unknown = self._age_tracker.is_age_unknown(manifest)
+            is_age_unknown = self._age_tracker.is_age_unknown(
+                manifest.newest_point or manifest.last_point
+            )
         measurement_time = time.monotonic()
         point, deletion = manifest.newest_point, manifest.mass_deletion
         walk = manifest.position.walk if manifest.position else None
@@ -212,12 +233,49 @@ class BackupObserver:
         )
         # Nodes poll all receivers while the leader is slow, which must not multiply these queries.
         if self._is_leader():
-            status = msgspec.structs.replace(
+            search_paths = functools.partial(
+                self._paths.update_findings,
+                manifest,
+                read_time,
+                request.paths,
+                request.max_path_delay_seconds,
+            )
+            search_paths(deadline=read_time)  # It runs beside the other queries.
+            status = replace(
                 status,
                 capacity=self._capacity.get_result(manifest.sequence, deadline),
                 link_usage=self._link_usage.get_result(manifest.sequence, deadline),
             )
+            search_paths(deadline=deadline or measurement_time + _POLL_WAIT_SECONDS)
+            status = self._add_path_reports(status, manifest, request.paths)
         return advance_ages(status, measurement_time)
+
+    def _get_path_report(self, request: GetPathReport) -> PathReport:
+        with self._lock:
+            read_time = time.monotonic()
+            manifest = self._repository.chain.read_newest()
+            age_seconds, partial_age_seconds = self._measure_ages(manifest, read_time)
+        measurement_time, paths = time.monotonic(), [request.path]
+        self._paths.update_findings(manifest, read_time, paths, 0, read_time + PATH_WAIT_SECONDS)
+        ages = BackupStatus(
+            point_age_seconds=age_seconds, partial_point_age_seconds=partial_age_seconds
+        )
+        status = advance_ages(self._add_path_reports(ages, manifest, paths), measurement_time)
+        return status.path_reports[request.path]
+
+    def _add_path_reports(
+        self, status: BackupStatus, manifest: Manifest, paths: list[bytes]
+    ) -> BackupStatus:
+        """The ages of the reports are of the same moment as those of `status`."""
+        reports = {}
+        for path, (report, point, _) in self._paths.list_findings(manifest, paths).items():
+            if self._age_tracker.is_age_unknown(point):
+                cause = "a receiver's clock precedes the publication of its point"
+                report = replace(report, state=PathState.UNKNOWN, cause=cause)
+            elif point:
+                report = replace(report, exact_age_seconds=_derive_age(status, manifest, point))
+            reports[path] = report
+        return replace(status, path_reports=reports)
 
     def _list_pending_subtrees(self, _request: ListPendingSubtrees) -> list[Subtree] | None:
         sequence = self._repository.chain.last_read_sequence
@@ -262,8 +320,24 @@ class BackupObserver:
         ]
 
 
+def _derive_age(status: BackupStatus, manifest: Manifest, point: Point) -> float | None:
+    """Return the age of any `point`, from those of the last and the newest complete one."""
+    last, last_age_seconds = manifest.last_point, status.partial_point_age_seconds
+    if not last or last_age_seconds is None or status.point_age_seconds is None:
+        return None
+    newest = manifest.newest_point
+    if newest and newest.point_id == point.point_id:
+        return status.point_age_seconds
+    # The repository clock bounds the interval if the primary's clock has stepped back within it.
+    interval_ns = last.cut_time_ns - point.cut_time_ns
+    clock_age_seconds = (manifest.clock_ns - point.clock_ns) / 1e9
+    age_seconds = max(last_age_seconds + max(interval_ns, 0) / 1e9, clock_age_seconds)
+    is_later = newest and point.point_id > newest.point_id
+    return min(age_seconds, status.point_age_seconds) if is_later else age_seconds
+
+
 def advance_ages(status: BackupStatus, measurement_time: float) -> BackupStatus:
-    """Add the time since the monotonic `measurement_time` to the ages of both points."""
+    """Add the time since the monotonic `measurement_time` to all ages."""
     if status.point_age_seconds is None or status.partial_point_age_seconds is None:
         return status
     elapsed_seconds = time.monotonic() - measurement_time
@@ -271,6 +345,12 @@ def advance_ages(status: BackupStatus, measurement_time: float) -> BackupStatus:
         status,
         point_age_seconds=status.point_age_seconds + elapsed_seconds,
         partial_point_age_seconds=status.partial_point_age_seconds + elapsed_seconds,
+        path_reports={
+            path: report
+            if report.exact_age_seconds is None
+            else replace(report, exact_age_seconds=report.exact_age_seconds + elapsed_seconds)
+            for path, report in status.path_reports.items()
+        },
     )
 
 

@@ -7,6 +7,7 @@ from typing import TypeVar
 from fidsync.config import Config
 from fidsync.monitoring.model import Bottleneck, Resource
 from fidsync.monitoring.observer import Observation
+from fidsync.monitoring.pending import PendingStatus
 from fidsync.telemetry import MIN_STARVED_DELAY_SECONDS, Load
 
 NameT = TypeVar("NameT", bound=str)
@@ -32,7 +33,8 @@ def find_bottleneck(observation: Observation, config: Config) -> Bottleneck | No
     """There is one if windows follow each other without a pause, or leave data pending."""
     backup, roles = observation.backup, _group_loads(observation, config)
     senders, receivers = roles[Resource.SENDER], roles[Resource.RECEIVER]
-    has_pending_data = backup and backup.pending.byte_count and backup.pending.bytes_per_second
+    pending = backup.pending if backup else PendingStatus()
+    has_pending_data = pending.byte_count and (pending.bytes_per_second or pending.is_copying)
     is_saturated = sum(load.cycle_share for load in senders.values()) >= _SATURATED_SHARE
     if not (senders and receivers and (is_saturated or has_pending_data)):
         return None

@@ -20,6 +20,17 @@ _BACKGROUND_INTERVAL_SECONDS = 30.0
 _EXPIRY_SECONDS = 60.0  # From the time at which a query could have replaced the result.
 
 
+class TimeBudget:
+    def __init__(self) -> None:
+        self.next_allowed_time = -math.inf
+
+    def record_query(self, start_time: float) -> None:
+        """Charge a query that has run from the monotonic `start_time` until now."""
+        cost_seconds = (time.monotonic() - start_time) / _TIME_FRACTION
+        credit_start_time = max(self.next_allowed_time, start_time - _BURST_SECONDS)
+        self.next_allowed_time = credit_start_time + cost_seconds
+
+
 class CachedQuery(Generic[T]):
     """Thread-safe. The result is None until a recent query has ended, and after a failed one."""
 
@@ -27,7 +38,8 @@ class CachedQuery(Generic[T]):
         self._query = query
         self._result: T | None = None
         self._version: int | None = None
-        self._start_time = self._next_allowed_time = -math.inf
+        self._start_time = -math.inf
+        self._budget = TimeBudget()
         self._is_idle = threading.Event()
         self._is_idle.set()
         self._lock = threading.Lock()
@@ -37,9 +49,9 @@ class CachedQuery(Generic[T]):
         with self._lock:
             now = time.monotonic()
             is_due = deadline or now - self._start_time > _BACKGROUND_INTERVAL_SECONDS
-            is_allowed = self._is_idle.is_set() and now >= self._next_allowed_time
+            is_allowed = self._is_idle.is_set() and now >= self._budget.next_allowed_time
             if is_due and is_allowed and (version != self._version or self._result is None):
-                if now > max(self._start_time, self._next_allowed_time) + _EXPIRY_SECONDS:
+                if now > max(self._start_time, self._budget.next_allowed_time) + _EXPIRY_SECONDS:
                     self._result = None
                 self._version, self._start_time = version, now
                 self._is_idle.clear()
@@ -55,7 +67,6 @@ class CachedQuery(Generic[T]):
         except FidsyncError as error:
             logger.info("status query failed", extra={"error": str(error)})
         finally:
-            cost_seconds = (time.monotonic() - self._start_time) / _TIME_FRACTION
-            credit_start_time = max(self._next_allowed_time, self._start_time - _BURST_SECONDS)
-            self._result, self._next_allowed_time = result, credit_start_time + cost_seconds
+            self._result = result
+            self._budget.record_query(self._start_time)
             self._is_idle.set()

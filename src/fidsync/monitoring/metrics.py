@@ -45,6 +45,11 @@ _SHARD_GAUGES = {
     "flag_count": ("flags", "Resync flags that are not yet published."),
     "seconds_until_cap": ("time_until_cap_seconds", "Time left if nothing more is published."),
 }
+_DATASET_GAUGES = {
+    "max_age_seconds": ("max_age_seconds", "Objective for the dataset's exact age."),
+    "pending_file_count": ("pending_files", "Its files that are not exact in the last point."),
+    "pending_bytes": ("pending_bytes", "Its file data that the last point lacks."),
+}
 _SYNC_GAUGES = {
     "visited_inode_count": ("visited_inodes", "Inodes that the current walk has compared."),
     "estimated_inode_count": ("estimated_inodes", "Estimated size of the current walk."),
@@ -111,6 +116,8 @@ class StatusCollector(Collector):
             description = "Recent mean rate of the data of top owners."
             yield _build_family("owner_sent_bytes_per_second", description, "uid", rates)
 
+        yield from _collect_datasets(status, time.monotonic() - poll_time)
+
         shards = {str(shard.shard_index): shard for shard in status.shards}
         for field, (name, description) in _SHARD_GAUGES.items():
             values = {index: getattr(shard, field) for index, shard in shards.items()}
@@ -153,6 +160,26 @@ class TelemetryCollector(Collector):
             else:
                 counts = {label_values[0]: count for label_values, (count, _) in samples}
                 yield _build_family(name, description, labels[0], counts)
+
+
+def _collect_datasets(status: Status, elapsed_seconds: float) -> Iterator[Metric]:
+    ages = {
+        dataset.name: dataset.exact_age_seconds + elapsed_seconds
+        for dataset in status.datasets
+        if dataset.exact_age_seconds is not None
+    }
+    description = "Time since the cut of the newest point in which the dataset is exact."
+    yield _build_family("dataset_exact_age_seconds", description, "dataset", ages)
+    for field, (name, description) in _DATASET_GAUGES.items():
+        values = {dataset.name: getattr(dataset, field) for dataset in status.datasets}
+        yield _build_family(f"dataset_{name}", description, "dataset", values)
+    description, labels = "1 while the dataset has the alert.", ["dataset", "name"]
+    alerts = GaugeMetricFamily("fidsync_dataset_alert", description, labels=labels)
+    active_keys = {(alert.dataset, alert.name) for alert in status.alerts}
+    for dataset in status.datasets:
+        for name in AlertName.DATASET_STALE, AlertName.DATASET_MISSING:
+            alerts.add_metric([dataset.name, name], (dataset.name, name) in active_keys)
+    yield alerts
 
 
 def _build_family(

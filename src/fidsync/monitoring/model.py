@@ -33,7 +33,19 @@ class AlertName(enum.StrEnum):
     CERTIFICATE_EXPIRING = enum.auto()
     REPOSITORY_FILLING = enum.auto()
     FILES_EXCLUDED = enum.auto()
+    DATASET_STALE = enum.auto()
+    DATASET_MISSING = enum.auto()
     PAUSED = enum.auto()
+
+
+class PathState(enum.StrEnum):
+    OK = enum.auto()
+    STALE = enum.auto()
+    INEXACT = enum.auto()  # In every retained point.
+    MISSING = enum.auto()
+    EXCLUDED = enum.auto()
+    SYMLINK = enum.auto()
+    UNKNOWN = enum.auto()
 
 
 class Resource(enum.StrEnum):
@@ -49,9 +61,10 @@ class Bottleneck(msgspec.Struct, frozen=True):
     name: str | None = None  # Of a node, if it alone is the cause.
 
 
-class Alert(msgspec.Struct, frozen=True):
+class Alert(msgspec.Struct, frozen=True, omit_defaults=True):
     name: AlertName
     message: str
+    dataset: str | None = None
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -130,6 +143,37 @@ class PointSummary(msgspec.Struct, frozen=True, kw_only=True):
     hold_labels: list[str]
 
 
+class PendingPath(msgspec.Struct, frozen=True):
+    path: bytes
+    byte_count: int
+    reason: str  # A `PendingReason`.
+
+
+class _PathFacts(msgspec.Struct, frozen=True, kw_only=True):
+    state: PathState
+    cause: str | None = None  # Unless the state is ok, or pending files explain it.
+    exact_point_id: int | None = None  # The newest point in which the path is exact.
+    exact_age_seconds: float | None = None
+    pending_file_count: int | None = None
+    pending_bytes: int | None = None
+    pending_paths: list[PendingPath] = []  # Pending ancestors, and then the largest files.
+
+
+class PathReport(_PathFacts, frozen=True, kw_only=True):
+    """A receiver does not know the objective, so the state is never stale."""
+
+    unknown_seconds: float = 0.0  # For which the state has been unknown.
+
+
+class PathStatus(_PathFacts, frozen=True, kw_only=True):
+    path: bytes
+    max_age_seconds: float
+
+
+class DatasetStatus(PathStatus, frozen=True, kw_only=True):
+    name: str
+
+
 class Status(msgspec.Struct, frozen=True, kw_only=True):
     state: State
     point_id: int | None
@@ -156,6 +200,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     shards: list[ShardStatus]
     nodes: list[NodeStatus]
     recent_points: list[PointSummary]  # Newest first.
+    datasets: list[DatasetStatus] = []
 
 
 def find_user_name(uid: int) -> str | None:

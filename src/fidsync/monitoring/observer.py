@@ -23,7 +23,8 @@ from fidsync.monitoring.backup import (
     ListPendingSubtrees,
     advance_ages,
 )
-from fidsync.monitoring.model import NodeStatus, Subtree
+from fidsync.monitoring.datasets.evaluation import get_dataset_path, get_objective
+from fidsync.monitoring.model import NodeStatus, PathReport, Subtree
 from fidsync.protocol.receiver import GetReceiverStatus
 from fidsync.protocol.sender import GetSenderStatus
 from fidsync.rpc.client import Client
@@ -39,6 +40,8 @@ T = TypeVar("T")
 # A server with a hung disk keeps sending heartbeats, so the inactivity timeout does not suffice.
 _PROBE_TIMEOUT_SECONDS = INACTIVITY_TIMEOUT_SECONDS + 1
 _LEADER_TIMEOUT_SECONDS = 2.5  # After it, every receiver reads the status from the store.
+_LOAD_TIMEOUT_SECONDS = 2.0  # A silent primary site delays an event of the backup site by this.
+_PATH_DELAY_FRACTION = 0.1  # Of the strictest objective of a dataset.
 
 
 class ShardObservation(NamedTuple):
@@ -61,6 +64,7 @@ class Observation(msgspec.Struct, frozen=True, kw_only=True):
     shards: dict[int, ShardObservation | FidsyncError]  # By shard index.
     nodes: list[NodeStatus]
     backup: BackupStatus | None
+    path_reports: dict[bytes, PathReport] = {}
     last_known_age_seconds: float | None = None  # Of the newest point that any poll has seen.
     certificate_seconds_left: dict[str, float] = {}  # By site.
     loads: dict[str, Load] = {}  # By node name.
@@ -96,8 +100,9 @@ class _NodeReply(NamedTuple):
 class Probe(Generic[T]):
     """Runs a query in a daemon thread, one at a time, so that a hung server blocks nothing else."""
 
-    def __init__(self, query: Callable[[], T]) -> None:
+    def __init__(self, query: Callable[[], T], timeout_seconds: float | None = None) -> None:
         self._query = query
+        self._timeout_seconds = timeout_seconds or _PROBE_TIMEOUT_SECONDS
         self._future: concurrent.futures.Future[T] = concurrent.futures.Future()
         self._deadline = 0.0
 
@@ -105,14 +110,14 @@ class Probe(Generic[T]):
         if not self._future.running():
             self._future = concurrent.futures.Future()
             self._future.set_running_or_notify_cancel()
-            self._deadline = time.monotonic() + _PROBE_TIMEOUT_SECONDS
+            self._deadline = time.monotonic() + self._timeout_seconds
             start_thread(self._execute_query)
 
     def wait_for_result(self) -> T | FidsyncError:
         try:
             return self._future.result(self._deadline - time.monotonic())
         except TimeoutError:
-            return UnreachableError(f"no reply within {_PROBE_TIMEOUT_SECONDS:g} seconds")
+            return UnreachableError(f"no reply within {self._timeout_seconds:g} seconds")
         except FidsyncError as error:
             return error
 
@@ -139,6 +144,7 @@ class Observer:
             self._sites[config.primary_tls] = "primary"
         if local_node not in config.senders:
             self._sites[config.backup_tls] = "backup"
+        self._request = GetBackupStatus(point_count)
         self._leader_replied = threading.Event()
         self._partial_replies: dict[str, _NodeReply] = {}  # Of receivers that wait for their store.
         self._last_point_time: float | None = None  # Of its cut, on the monotonic clock.
@@ -146,6 +152,7 @@ class Observer:
         self._state_probes: list[Probe[SourceObservation]] = []
         self._shard_probes: dict[int, Probe[ShardObservation]] = {}
         self._node_probes: dict[tuple[str, str], Probe[_NodeReply]] = {}
+        self._load_probes: list[Probe[_NodeReply]] = []  # A receiver's, for the bottleneck.
         if source := self.source:
             consumer = config.replication.consumer
             self._state_probes = [Probe(partial(_query_state, source, consumer))]
@@ -154,23 +161,36 @@ class Observer:
             for node in config.senders:
                 query = partial(_query_sender, connect_node(node), node.name)
                 self._node_probes[node.name, "sender"] = Probe(query)
+        else:
+            for node in config.senders:
+                query = partial(_query_sender, connect_node(node), node.name)
+                self._load_probes.append(Probe(query, _LOAD_TIMEOUT_SECONDS))
         for node in config.receivers:
-            client, request = connect_node(node), GetBackupStatus(point_count, not local_node)
+            client = connect_node(node)
             self._subtree_probes[node.name] = Probe(partial(client.call, ListPendingSubtrees()))
             query = partial(
                 _query_receiver,
                 client,
                 node.name,
-                request,
+                lambda: self._request,
                 self._leader_replied,
                 self._partial_replies,
             )
             self._node_probes[node.name, "receiver"] = Probe(query)
 
-    def observe_sites(self) -> Observation:
+    def observe_sites(self, config: Config, is_interactive: bool = False) -> Observation:
+        """`config` has the current datasets. See `GetBackupStatus` for `is_interactive`."""
+        objectives = [get_objective(dataset, config) for dataset in config.datasets]
+        self._request = replace(
+            self._request,
+            is_interactive=is_interactive,
+            paths=sorted(set(map(get_dataset_path, config.datasets))),
+            max_path_delay_seconds=min(objectives, default=0) * _PATH_DELAY_FRACTION,
+        )
         probes: list[Probe[Any]] = [*self._state_probes, *self._shard_probes.values()]
         self._leader_replied.clear()
-        for probe in [*probes, *self._node_probes.values()]:
+        load_probes = self._load_probes if is_interactive else []
+        for probe in [*probes, *self._node_probes.values(), *load_probes]:
             probe.start_query()
         states = [probe.wait_for_result() for probe in self._state_probes]
         shards = {index: probe.wait_for_result() for index, probe in self._shard_probes.items()}
@@ -178,6 +198,8 @@ class Observer:
             _wait_for_node(*key, probe, self._partial_replies)
             for key, probe in self._node_probes.items()
         ]
+        results = (probe.wait_for_result() for probe in load_probes)
+        sender_replies = [reply for reply in results if isinstance(reply, _NodeReply)]
         backups = [
             advance_ages(reply.backup, reply.reply_time) for reply in replies if reply.backup
         ]
@@ -192,9 +214,10 @@ class Observer:
             shards=shards,
             nodes=[reply.node for reply in replies],
             backup=backup,
+            path_reports=next(filter(None, (item.path_reports for item in backups)), {}),
             last_known_age_seconds=None if point_time is None else time.monotonic() - point_time,
             certificate_seconds_left=self.check_certificates(),
-            loads=_collect_loads(replies),
+            loads=_collect_loads(replies + sender_replies),
             sender_settings={item.node.name: item.settings for item in replies if item.settings},
         )
 
@@ -280,7 +303,7 @@ def _query_sender(client: Client, name: str) -> _NodeReply:
 def _query_receiver(
     client: Client,
     name: str,
-    request: GetBackupStatus,
+    get_request: Callable[[], GetBackupStatus],
     leader_replied: threading.Event,
     partial_replies: dict[str, _NodeReply],
 ) -> _NodeReply:
@@ -294,7 +317,7 @@ def _query_receiver(
         replace(node, errors=[*node.errors, message]), load=status.load
     )
     try:
-        backup = client.call(request)
+        backup = client.call(get_request())
     except FidsyncError as error:
         return _NodeReply(replace(node, errors=list(dict.fromkeys([*node.errors, str(error)]))))
     finally:

@@ -37,6 +37,7 @@ class PendingStatus(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tru
     job_byte_count: int = 0  # The job also copies files that were deleted after its cut.
     bytes_per_second: float | None = None  # Of the last backfill job.
     batch_seconds: float = 0.0  # The duration of its last batch.
+    is_copying: bool = False  # A backfill job is open, even if its rate is not known yet.
     start_indexes: dict[str, int] = {}  # Of the cut before the oldest pending change.
     unavailable_servers: list[str] = []
     unreadable_file_count: int = 0
@@ -90,6 +91,7 @@ class PendingObserver:
             job_byte_count=manifest.pending.job.byte_count,
             bytes_per_second=self._bytes_per_second if is_draining else None,
             batch_seconds=self._batch_seconds,
+            is_copying=is_draining and manifest.backfill is not None,
             start_indexes=files.start_indexes or {},
             unavailable_servers=point.unavailable_servers,
             unreadable_file_count=len(unreadable_fids),

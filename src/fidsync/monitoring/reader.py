@@ -34,7 +34,7 @@ class StatusReader:
         self._flag_expiry_time = 0.0
 
     def read_status(self) -> Status:
-        observation = self._observer.observe_sites()
+        observation = self._observer.observe_sites(self._config, is_interactive=True)
         status = evaluate_status(observation, self._config)
         try:
             subtrees = self._list_subtrees(observation, status)

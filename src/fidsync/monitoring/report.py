@@ -6,8 +6,15 @@ from rich import filesize
 from rich.text import Text
 
 from fidsync.monitoring.bottleneck import format_bottleneck
+from fidsync.monitoring.datasets.evaluation import (
+    describe_exact_point,
+    describe_path,
+    describe_pending,
+)
 from fidsync.monitoring.model import (
     NodeStatus,
+    PathState,
+    PathStatus,
     State,
     Status,
     SyncProgress,
@@ -23,17 +30,40 @@ _STATE_STYLES = {
     State.PAUSED: "yellow",
     State.PROMOTED: "yellow",
 }
+_PATH_STYLES = {PathState.OK: "green", PathState.INEXACT: "yellow", PathState.UNKNOWN: "yellow"}
 
 
-def format_status(status: Status) -> Text:
-    lines = (Text(escape_text(line), style) for line, style in _generate_lines(status))
-    return Text("\n").join(lines)
+def format_status(status: Status | PathStatus) -> Text:
+    lines = _generate_lines(status) if isinstance(status, Status) else _generate_path_lines(status)
+    return Text("\n").join(Text(escape_text(line), style) for line, style in lines)
+
+
+def _generate_path_lines(status: PathStatus) -> Iterator[tuple[str, str]]:
+    yield f"State:           {status.state}", _PATH_STYLES.get(status.state, "red")
+    fields = {
+        "Path": escape_text(status.path),
+        "Exact": None if status.exact_age_seconds is None else describe_exact_point(status),
+        "Cause": status.cause,
+        "Pending": describe_pending(status),
+    }
+    yield from ((f"{label + ':':17}{value}", "") for label, value in fields.items() if value)
+    for item in status.pending_paths:
+        yield (
+            f"{filesize.decimal(item.byte_count):>15}  {escape_text(item.path)} ({item.reason})",
+            "",
+        )
 
 
 def _generate_lines(status: Status) -> Iterator[tuple[str, str]]:
     yield f"State:           {status.state}", _STATE_STYLES.get(status.state, "red")
     for label, value in _list_fields(status):
         yield f"{label + ':':17}{value}", ""
+    if status.datasets:
+        yield "Datasets:", "bold"
+    name_width = max((len(dataset.name) for dataset in status.datasets), default=0)
+    for dataset in status.datasets:
+        line = f"  {dataset.name:{name_width}}  {dataset.state:8}  {describe_path(dataset)}"
+        yield line, "" if dataset.state is PathState.OK else _PATH_STYLES.get(dataset.state, "red")
     if status.alerts:
         yield "Alerts:", "bold"
     for alert in status.alerts:

@@ -23,18 +23,25 @@ from fidsync.rpc.router import Handlers
 logger = logging.getLogger(__name__)
 
 
+_LOGGED_FIELDS = "state", "alerts", "bottleneck", "busiest_paths"
+
+_Condition = tuple[State, set[tuple[AlertName, str | None]]]  # With the dataset of each alert.
+
+
 class ChangeDetector:
     """Decides which statuses one node reports. The first reachable node of each site reports."""
 
     def __init__(self, node_name: str, role: str) -> None:
         self._node_name = node_name
         self._role = role
-        self._observed: tuple[State, set[AlertName]] | None = None
-        self._reported: tuple[State, set[AlertName]] | None = None
+        self._observed: _Condition | None = None
+        self._reported: _Condition | None = None
+        self.expects_alert_event = False  # The next status is reported if it has the same alerts.
 
     def detect_change(self, status: Status) -> Event | None:
         previous = self._observed
-        self._observed = status.state, {alert.name for alert in status.alerts}
+        self._observed = status.state, {(alert.name, alert.dataset) for alert in status.alerts}
+        self.expects_alert_event = False
         peers = (
             node.name for node in status.nodes if node.role == self._role and node.is_reachable
         )
@@ -44,6 +51,7 @@ class ChangeDetector:
             return None
         # A condition that lasts one poll, such as a retried request, is not worth a notification.
         if self._observed != previous or self._observed == self._reported:
+            self.expects_alert_event = bool(status.alerts) and self._observed != self._reported
             return None
         previous_state = self._reported[0] if self._reported else None
         self._reported = self._observed
@@ -79,12 +87,14 @@ def start_monitoring(
 
     def update_status() -> Status:
         seconds_left = min(observer.check_certificates().values(), default=0)
-        if seconds_left >= CERTIFICATE_WARNING_SECONDS and (shared := sharing.fetch_status()):
+        if seconds_left >= CERTIFICATE_WARNING_SECONDS and (shared := sharing.fetch_status(config)):
             status = msgspec.structs.replace(shared.status, certificate_seconds_left=seconds_left)
             observer.record_age(status.point_age_seconds, time.monotonic() - shared.age_seconds)
             collector.set_status(status, shared.age_seconds)
         else:
-            sharing.offer_status(status := evaluate_status(observer.observe_sites(), config))
+            # An event names the busiest paths, which a poll otherwise accepts up to 30 s late.
+            observation = observer.observe_sites(config, detector.expects_alert_event)
+            sharing.offer_status(status := evaluate_status(observation, config))
             collector.set_status(status)
         return status
 
@@ -92,7 +102,7 @@ def start_monitoring(
         status = update_status()
         if event := detector.detect_change(status):
             level = logging.WARNING if event.alerts else logging.INFO
-            extra = {"state": event.state, "alerts": msgspec.to_builtins(event.alerts)}
+            extra = {name: msgspec.to_builtins(getattr(event, name)) for name in _LOGGED_FIELDS}
             logger.log(level, "status changed", extra=extra)
             if webhook:
                 webhook.enqueue_event(event)

@@ -10,6 +10,7 @@ import msgspec
 
 from fidsync.config import Config, NodeConfig
 from fidsync.errors import FidsyncError
+from fidsync.monitoring.datasets.evaluation import get_dataset_path, get_objective
 from fidsync.monitoring.model import State, Status
 from fidsync.monitoring.observer import Probe
 from fidsync.rpc.client import Client
@@ -34,7 +35,6 @@ class StatusSharing:
         is_sender = node in config.senders
         nodes = [*config.senders, *config.receivers] if is_sender else config.receivers
         self._node_names = {item.name for item in nodes}
-        self._objective_seconds = config.monitoring.max_point_age_seconds
         first_node = (config.senders if is_sender else config.receivers)[0]
         client = Client(first_node.address, config.primary_tls if is_sender else config.backup_tls)
         self._probe = None if node == first_node else Probe(lambda: client.call(GetSharedStatus()))
@@ -50,7 +50,7 @@ class StatusSharing:
         age_seconds = time.monotonic() - sample[1]
         return SharedStatus(sample[0], age_seconds) if age_seconds < self._max_age_seconds else None
 
-    def fetch_status(self) -> SharedStatus | None:
+    def fetch_status(self, config: Config) -> SharedStatus | None:
         """Return None if this node must observe the sites itself."""
         if not self._probe:
             return None
@@ -60,5 +60,11 @@ class StatusSharing:
             return None
         # The first node may have yet to restart with a new configuration.
         has_all_nodes = self._node_names <= {node.name for node in reply.status.nodes}
-        has_same_objective = reply.status.max_point_age_seconds == self._objective_seconds
-        return reply if has_all_nodes and has_same_objective else None
+        return reply if has_all_nodes and _has_objectives(reply.status, config) else None
+
+
+def _has_objectives(status: Status, config: Config) -> bool:
+    actual = [(item.name, item.path, item.max_age_seconds) for item in status.datasets]
+    expected = [(d.name, get_dataset_path(d), get_objective(d, config)) for d in config.datasets]
+    has_objective = status.max_point_age_seconds == config.monitoring.max_point_age_seconds
+    return has_objective and actual == expected

@@ -5,6 +5,7 @@ from fidsync.errors import FidsyncError, UnreachableError
 from fidsync.monitoring.alerts import find_comparison_reason, is_initial_sync, list_alerts
 from fidsync.monitoring.bottleneck import find_bottleneck, find_starved_receivers
 from fidsync.monitoring.capacity import estimate_seconds_left
+from fidsync.monitoring.datasets.evaluation import evaluate_datasets
 from fidsync.monitoring.model import AlertName, ShardStatus, State, Status
 from fidsync.monitoring.observer import Observation, ShardObservation
 from fidsync.monitoring.progress import estimate_progress
@@ -31,7 +32,14 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         for index, shard in observation.shards.items()
     ]
     backlogs = [shard.backlog_records for shard in shards if shard.backlog_records is not None]
-    alerts = list_alerts(observation, config, age_seconds, shards)
+    partial_age_seconds = _get_partial_age(observation)
+    datasets, dataset_alerts = evaluate_datasets(
+        config,
+        observation.path_reports,
+        age_seconds if partial_age_seconds is None else partial_age_seconds,
+        is_first_sync=point_id is None,
+    )
+    alerts = list_alerts(observation, config, age_seconds, shards) + dataset_alerts
     alert_names = {alert.name for alert in alerts}
     is_running = alert_names.isdisjoint({AlertName.REPLICATION_STOPPED, AlertName.PAUSED})
     if is_running:
@@ -45,7 +53,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         state=_select_state(observation, alert_names),
         point_id=point_id,
         point_age_seconds=age_seconds if point_id else None,
-        partial_point_age_seconds=_get_partial_age(observation),
+        partial_point_age_seconds=partial_age_seconds,
         pending_file_count=backup.pending.file_count if backup else None,
         pending_bytes=backup.pending.byte_count if backup else None,
         pending_seconds_left=backup.pending.seconds_left if backup and is_running else None,
@@ -67,6 +75,7 @@ def evaluate_status(observation: Observation, config: Config) -> Status:
         shards=shards,
         nodes=observation.nodes,
         recent_points=backup.recent_points if backup else [],
+        datasets=datasets,
     )
 
 
@@ -107,7 +116,11 @@ def _select_state(observation: Observation, alert_names: set[AlertName]) -> Stat
         return State.INITIAL_SYNC
     if observation.walk:
         return State.RESYNC_REQUIRED
-    if alert_names & {AlertName.POINT_STALE, AlertName.REPLICATION_STOPPED}:
+    if alert_names & {
+        AlertName.POINT_STALE,
+        AlertName.REPLICATION_STOPPED,
+        AlertName.DATASET_STALE,
+    }:
         return State.LAGGING
     return State.OK
 

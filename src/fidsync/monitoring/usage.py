@@ -52,12 +52,16 @@ def measure_link_usage(repository: Repository, manifest: Manifest) -> LinkUsage 
 
 
 def read_pending_bytes(view: View, fids: BitMap64) -> pl.DataFrame:
+    files = sum_pending_bytes(view.read_rows(PENDING, fids))
+    return files.select("fid", point_id=view.point_id, byte_count="byte_count").cast(_FILE_SCHEMA)
+
+
+def sum_pending_bytes(rows: pl.DataFrame) -> pl.DataFrame:
     """Return the `byte_count` of each file. A range that several windows changed counts once."""
-    rows = view.read_rows(PENDING, fids).filter(pl.col("length") > 0)
+    rows = rows.filter(pl.col("length") > 0)
     sizes = rows.sort("point_id").group_by("fid").agg(pl.last("file_size"))
     ranges = merge_ranges(clip_to_sizes(rows.filter("has_data"), sizes, "file_size"))
-    files = ranges.group_by("fid").agg(point_id=view.point_id, byte_count=pl.sum("length"))
-    return files.cast(_FILE_SCHEMA)
+    return ranges.group_by("fid").agg(byte_count=pl.sum("length"))
 
 
 def _find_first_recent_point(repository: Repository, view: View) -> tuple[Point | None, int]:

@@ -11,13 +11,23 @@ from datetime import UTC, datetime
 import msgspec
 
 from fidsync.background import start_restarting_thread
-from fidsync.monitoring.model import Alert, State, Status
+from fidsync.monitoring.bottleneck import format_bottleneck
+from fidsync.monitoring.model import Alert, Bottleneck, LinkUsage, State, Status
+from fidsync.text import escape_text
 
 logger = logging.getLogger(__name__)
 
 _MAX_QUEUED_EVENT_COUNT = 100
 _MAX_RETRY_INTERVAL_SECONDS = 60.0
 _TIMEOUT_SECONDS = 10.0
+
+
+class BusyPath(msgspec.Struct, frozen=True):
+    """A count is None if the directory is not among the largest of its kind."""
+
+    path: str  # Escaped, as in the messages of alerts.
+    pending_bytes: int | None
+    sent_bytes: int | None
 
 
 class Event(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,12 +40,17 @@ class Event(msgspec.Struct, frozen=True, kw_only=True):
     point_id: int | None
     point_age_seconds: float | None
     alerts: list[Alert]
+    bottleneck: Bottleneck | None
+    busiest_paths: list[BusyPath] | None
 
 
 def build_event(status: Status, previous_state: State | None, site: str, node_name: str) -> Event:
     alert_names = ", ".join(dict.fromkeys(alert.name for alert in status.alerts))
+    text = f"fidsync {site} site: state {status.state}; alerts: {alert_names or 'none'}"
+    if status.alerts and status.bottleneck:
+        text += f"; bottleneck: {format_bottleneck(status.bottleneck)}"
     return Event(
-        text=f"fidsync {site} site: state {status.state}; alerts: {alert_names or 'none'}",
+        text=text,
         time=datetime.now(UTC),
         site=site,
         node=node_name,
@@ -44,7 +59,17 @@ def build_event(status: Status, previous_state: State | None, site: str, node_na
         point_id=status.point_id,
         point_age_seconds=status.point_age_seconds,
         alerts=status.alerts,
+        bottleneck=status.bottleneck,
+        busiest_paths=_list_busiest_paths(status.link_usage) if status.link_usage else None,
     )
+
+
+def _list_busiest_paths(usage: LinkUsage) -> list[BusyPath]:
+    pending, sent = (
+        {directory.path: directory.byte_count for directory in item.directories}
+        for item in (usage.pending, usage.sent)
+    )
+    return [BusyPath(escape_text(p), pending.get(p), sent.get(p)) for p in pending | sent]
 
 
 class Webhook:

@@ -10,6 +10,19 @@ groups:
         labels: {severity: critical}
         annotations: {summary: The newest recovery point is older than the objective.}
 
+      - alert: FidsyncDatasetStale
+        expr: >-
+          max by (job, dataset) (fidsync_dataset_exact_age_seconds > fidsync_dataset_max_age_seconds)
+          or max by (job, dataset) (fidsync_dataset_alert{name="dataset_stale"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "The dataset {{ $labels.dataset }} is not exact within its objective."}
+
+      - alert: FidsyncDatasetMissing
+        expr: max by (job, dataset) (fidsync_dataset_alert{name="dataset_missing"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The path of the dataset {{ $labels.dataset }} is absent, excluded or a symlink."}
+
       - alert: FidsyncPointDamaged
         expr: max by (job) (fidsync_alert{name="point_damaged"}) == 1
         labels: {severity: critical}

@@ -93,12 +93,29 @@ function createMeter(value, max) {
   return Object.assign(createElement("meter"), { max, value, low: max / 2, high: max * 0.75, optimum: 0 });
 }
 
+const formatKnown = (value, formatValue) => (value === null ? "unknown" : formatValue(value));
+const formatFiles = (bytes, count) => `${formatBytes(bytes)} in ${formatCount(count)} ${count === 1 ? "file" : "files"}`;
+
+function renderDatasets(datasets) {
+  const formatPending = ({ pending_file_count: count, pending_bytes: bytes, pending_paths: paths }) =>
+    count ? formatFiles(bytes, count) : count === 0 && paths.length === 0 ? "nothing" : "unknown";
+  document.querySelector("#datasets").hidden = datasets.length === 0;
+  // The section scrolls, so the datasets that need attention come first.
+  const sorted = datasets.toSorted((first, second) => (first.state === "ok") - (second.state === "ok"));
+  renderTable("datasets", sorted, (dataset) => [
+    dataset.name,
+    dataset.path,
+    dataset.state === "ok" ? dataset.state : createElement("b", dataset.state),
+    dataset.exact_age_seconds === null ? "-" : formatDuration(dataset.exact_age_seconds),
+    formatDuration(dataset.max_age_seconds),
+    formatPending(dataset),
+    dataset.cause ?? "",
+  ]);
+}
+
 function renderSummary(status) {
-  const formatKnown = (value, formatValue) => (value === null ? "unknown" : formatValue(value));
   const formatTimeLeft = (seconds) => (seconds ? `, about ${formatDuration(seconds)} left` : "");
-  const formatPending = (count) =>
-    `${formatBytes(status.pending_bytes)} in ${formatCount(count)} ${count === 1 ? "file" : "files"}` +
-    formatTimeLeft(status.pending_seconds_left);
+  const formatPending = (count) => formatFiles(status.pending_bytes, count) + formatTimeLeft(status.pending_seconds_left);
   const fields = {
     "Last point, complete or partial": formatKnown(status.partial_point_age_seconds, (age) => `${formatDuration(age)} old`),
     Pending: formatKnown(status.pending_file_count, (count) => (count ? formatPending(count) : "nothing")),
@@ -136,6 +153,7 @@ function renderStatus(status, samples) {
     ...status.alerts.map(({ name, message }) => createElement("li", createElement("b", name), `: ${message}`)),
   );
   renderSummary(status);
+  renderDatasets(status.datasets);
   const usage = status.link_usage;
   renderUsage("pending", usage?.pending);
   renderUsage("sent", usage?.sent);

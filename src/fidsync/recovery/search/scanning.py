@@ -24,7 +24,7 @@ import polars as pl
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids, split_by_size
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
-from fidsync.repository.format.tables import ENTRIES, Key, Table
+from fidsync.repository.format.tables import ENTRIES, PENDING, Key, Table
 from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, Tier
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter
@@ -305,7 +305,9 @@ def add_end_ids(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
         pl.col(name) == pl.col(name).shift(-1) for name in table.key_columns
     )
     end_id = pl.when(has_next).then(pl.col("point_id").shift(-1)).otherwise(NO_END_ID)
-    return versions.sort(*table.key_columns, "point_id").with_columns(end_point_id=end_id)
+    # A `pending` tombstone also hides a row with its own point ID.
+    order = ["point_id", "deleted"] if table is PENDING else ["point_id"]
+    return versions.sort(*table.key_columns, *order).with_columns(end_point_id=end_id)
 
 
 def select_live(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
