@@ -50,6 +50,7 @@ from fidsync.recovery.destination.marker_file import get_state_directory
 from fidsync.recovery.mirror.procedure import get_default_index_path
 from fidsync.recovery.mirror.shared import resume_mirror
 from fidsync.recovery.points.selector import PointSelector
+from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import compute_checksum
@@ -201,7 +202,11 @@ def run_command(
             point_id = tree.base.point.point_id
         if not is_pre_copy:
             # A pass has found no rollback, and a later one would lose what it has copied.
-            manifest = failback.resume_replication(point_id, accepts_rollback=is_filled)
+            point_ids, detail = [point_id] if point_id else [], f"to source {identity}"
+            with EventRecorder(
+                repository.store, Action.FAILBACK, print_warning, point_ids=point_ids, detail=detail
+            ):
+                manifest = failback.resume_replication(point_id, accepts_rollback=is_filled)
             _release_indexes(index_path, mirror_index_path, manifest)
     _print_result(manifest, identity, report, as_json)
     if report.inconsistent_paths:

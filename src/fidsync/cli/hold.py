@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_line
+from fidsync.cli.output import print_json, print_line, print_warning
 from fidsync.cli.recovery_options import (
     OptionalConfigOption,
     PointOption,
@@ -15,6 +15,7 @@ from fidsync.cli.recovery_options import (
     open_repository,
 )
 from fidsync.recovery.points.selector import PointSelector
+from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.retention.locks import get_lock_end, get_partial_label, parse_lock_end
 
 
@@ -55,7 +56,14 @@ def run_command(
         point_id = holds.get(label)
     if lock_end:
         partial_id = partial_id or holds.get(partial_label)
-    held_id = repository.add_hold(label, point_id, lock_end=lock_end, partial_point_id=partial_id)
+    detail = f"locked until {lock_end.isoformat()}" if lock_end else None
+    with EventRecorder(
+        repository.store, Action.HOLD, print_warning, label=label, detail=detail
+    ) as event:
+        held_id = repository.add_hold(
+            label, point_id, lock_end=lock_end, partial_point_id=partial_id
+        )
+        event.point_ids = [held_id, partial_id] if partial_id else [held_id]
     lock_end = get_lock_end(repository.read_manifest(), label)
     if is_json:
         print_json(

@@ -57,6 +57,7 @@ COMMANDS = {
         "hold": "Exempt a recovery point from retention.",
         "release": "Remove a hold.",
         "prune": "Apply the retention policy now.",
+        "events": "List who held, released, pruned, promoted or failed back, and when.",
         "copy": "Copy the repository to another location.",
         "key": "Replace the key file of an encrypted repository.",
         "key add": "Create another key file that opens the repository.",

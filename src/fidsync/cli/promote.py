@@ -35,6 +35,7 @@ from fidsync.recovery.mirror.release import (
 )
 from fidsync.recovery.mirror.shared import release_mirror
 from fidsync.recovery.points.times import format_time
+from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.repository import OutdatedPromotionError, Repository
 from fidsync.watchdog import get_watchdog
 
@@ -103,7 +104,11 @@ def run_command(
     result: dict[str, object] = dict.fromkeys(
         prefix + name for prefix in ("", "partial_") for name in _FIELD_NAMES
     )
-    for point, label in promote_backup(repository, manifest.failback_count):
+    detail = "it was already promoted" if manifest.promoted else None
+    with EventRecorder(repository.store, Action.PROMOTE, print_warning, detail=detail) as event:
+        holds = promote_backup(repository, manifest.failback_count)
+        event.point_ids = [point.point_id for point, _ in holds]
+    for point, label in holds:
         cut_time = format_time(point.cut_time_ns)
         prefix, kind = ("", "point") if point.is_complete else ("partial_", "partial point")
         for name, value in zip(_FIELD_NAMES, (point.point_id, cut_time, label), strict=True):

@@ -7,9 +7,10 @@ import typer
 from msgspec.structs import replace
 
 from fidsync.cli.options import ConfigOption, JsonOption
-from fidsync.cli.output import print_json, print_table
+from fidsync.cli.output import print_json, print_table, print_warning
 from fidsync.config import RetentionConfig, load_config
 from fidsync.recovery.points.times import format_time
+from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.maintenance.runner import Maintenance
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
@@ -48,10 +49,19 @@ def run_command(
         expired_ids = {point.point_id for point in points}
         if not is_confirmed:
             _confirm_shorter_retention(repository, config.retention, expired_ids)
-        if save_retention:
-            repository.chain.commit(lambda base: replace(base, retention=config.retention))
-        expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
-        points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
+        detail = f"saved {config.retention}" if save_retention else None
+        with EventRecorder(
+            repository.store,
+            Action.PRUNE,
+            print_warning,
+            point_ids=sorted(expired_ids),
+            detail=detail,
+        ) as event:
+            if save_retention:
+                repository.chain.commit(lambda base: replace(base, retention=config.retention))
+            expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
+            points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
+            event.point_ids = [point.point_id for point in points]
     deleted_count = 0
     if reclaim and not dry_run:
         deleted_count = Maintenance(repository, None, threading.Event()).reclaim_space()

@@ -5,9 +5,10 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import JsonOption
-from fidsync.cli.output import print_json, print_line
+from fidsync.cli.output import print_json, print_line, print_warning
 from fidsync.cli.recovery_options import OptionalConfigOption, RepositoryOption, open_repository
 from fidsync.errors import ConfigurationError
+from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.retention.locks import get_partial_label
 
 
@@ -22,7 +23,11 @@ def run_command(
     holds, partial_label = repository.read_manifest().holds, get_partial_label(label)
     if not (labels := [name for name in (label, partial_label) if name in holds]):
         raise ConfigurationError(f"no hold has the label {label!r}; `fidsync points` lists them")
-    repository.release_hold(*labels)
+    point_ids = [holds[name] for name in labels]
+    with EventRecorder(
+        repository.store, Action.RELEASE, print_warning, label=label, point_ids=point_ids
+    ):
+        repository.release_hold(*labels)
     if is_json:
         print_json(
             {

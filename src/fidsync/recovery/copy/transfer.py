@@ -31,6 +31,7 @@ from fidsync.recovery.copy.marker import (
 from fidsync.recovery.progress import ReportProgress
 from fidsync.recovery.verification.checkpoint import MARKER_SUFFIX, VERIFY_PREFIX
 from fidsync.repository.copy_fence import COPY_MARKER_KEY, suspend_collection
+from fidsync.repository.events import list_event_keys, read_record
 from fidsync.repository.format.catalog import PointMissingError, get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.runs import Run, read_pack_usage
@@ -55,7 +56,7 @@ from fidsync.repository.store.base import (
 )
 from fidsync.repository.store.encrypted import EncryptedStore
 from fidsync.repository.store.factory import open_backend, open_store
-from fidsync.repository.store.redundancy import LOSS_ERRORS, get_copy_key
+from fidsync.repository.store.redundancy import COPY_PREFIX, LOSS_ERRORS, get_copy_key
 from fidsync.repository.store.reserve import RESERVE_PREFIX
 from fidsync.repository.store.rotation import list_rotated_keys
 from fidsync.scheduler.runner import run_tasks
@@ -207,6 +208,7 @@ class _Transfer:
             if base and not set(report.damaged_objects) <= set(self._marker.damaged_objects):
                 return
             self._copy_counters()
+            self._copy_events()
             # An overlapping copy can still commit the manifest of a digest that it has added.
             digests = [_digest_state(item) for item in (base, manifest) if item]
             digests = list(dict.fromkeys(self._marker.state_digests + digests))
@@ -347,6 +349,19 @@ class _Transfer:
             if key in (keys := list_rotated_keys(self._backend, COUNTERS_KEY)):
                 for old_key in set(keys) - {key}:
                     self._backend.delete(old_key)
+
+    def _copy_events(self) -> None:
+        """The destination keeps its own events. A damaged one is omitted, as no point needs it."""
+        source, store = self._source.store, self._destination.store
+        present_keys = list_event_keys(store)
+
+        def copy_record(key: str) -> None:
+            with contextlib.suppress(*LOSS_ERRORS, MediaError):
+                for missing_key in {key, get_copy_key(key)} - present_keys:
+                    self._put_object(store, missing_key, read_record(source, key))
+
+        keys = {key.removeprefix(COPY_PREFIX) for key in list_event_keys(source)}
+        list(self._run_tasks(copy_record, sorted(keys)))
 
     def _copy_missing_object(self, key: str) -> None:
         try:
