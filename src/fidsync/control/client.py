@@ -21,6 +21,7 @@ from fidsync.protocol.sender import (
     SyncReply,
     WaitForPaths,
 )
+from fidsync.repository.events import identify_actor
 from fidsync.repository.liveness import renew_periodically
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
@@ -53,7 +54,9 @@ def request_sync(
         point_id = coordinator.call(request).point_id
         if paths:
             point_id = coordinator.call(WaitForPaths(list(paths), point_id))
-        if hold_label is None or coordinator.call(HoldPoint(hold_label, point_id)):
+        if hold_label is None or coordinator.call(
+            HoldPoint(hold_label, point_id, identify_actor())
+        ):
             return point_id
 
 

@@ -13,6 +13,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.fid import default_to_empty
 from fidsync.protocol.results import BaseReads, TaskResult, WindowId
 from fidsync.repository.commits.backfill import BackfillBatch
+from fidsync.repository.events import Actor
 from fidsync.repository.format.damage import Damage
 from fidsync.repository.format.manifest import Manifest, WindowStats
 from fidsync.repository.format.pending import Backfill, PendingChanges
@@ -117,6 +118,7 @@ class CommitBackfill(Request[ReplicationState]):
 class AddHold(CrossSiteRequest[int]):
     label: str
     point_id: int
+    actor: Actor | None = None
 
 
 # Any receiver can execute these, but those of the leader share manifests instead of conflicting.

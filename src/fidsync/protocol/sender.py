@@ -4,6 +4,7 @@ import msgspec
 
 from fidsync.config import PathsConfig, ReplicationConfig
 from fidsync.errors import FidsyncError
+from fidsync.repository.events import Actor
 from fidsync.rpc.membership import Heartbeat
 from fidsync.rpc.protocol import CrossSiteRequest, Request
 from fidsync.telemetry import Load
@@ -77,3 +78,4 @@ class HoldPoint(CrossSiteRequest[bool | None]):
 
     label: str
     point_id: int
+    actor: Actor | None = None

@@ -1,6 +1,7 @@
 """The requests that store objects and commit them."""
 
 import functools
+import logging
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,6 +15,7 @@ from fidsync.protocol import receiver as messages
 from fidsync.protocol.receiver import ReplicationState, summarize_manifest
 from fidsync.receiver.bases import check_reads
 from fidsync.repository.commits.publication import StalePlanError, get_open_plan
+from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.format.manifest import (
     DATA_PREFIX,
     Manifest,
@@ -27,6 +29,8 @@ from fidsync.repository.repository import Repository
 from fidsync.repository.retention.locks import get_lock_end
 from fidsync.repository.store.base import ObjectMissingError, verify_checksum
 from fidsync.repository.store.redundancy import get_copy_key, require_redundant
+
+logger = logging.getLogger(__name__)
 
 _CONCURRENT_READ_COUNT = 16
 _MAX_HOLD_COUNT = 1000
@@ -156,7 +160,16 @@ def add_hold(repository: Repository, request: messages.AddHold) -> int:
         raise ConfigurationError(
             f"the repository has {len(holds)} holds; remove some with `fidsync release`"
         )
-    return repository.add_hold(request.label, request.point_id)
+    with EventRecorder(
+        repository.store,
+        Action.HOLD,
+        logger.warning,
+        actor=request.actor,
+        label=request.label,
+        point_ids=[request.point_id],
+        detail="by `fidsync sync`",
+    ):
+        return repository.add_hold(request.label, request.point_id)
 
 
 def count_committed_runs(request: object) -> int:

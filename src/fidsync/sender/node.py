@@ -328,7 +328,7 @@ class Sender:
 
     def _hold_point(self, request: messages.HoldPoint) -> bool | None:
         try:
-            self._uplink.call_once(AddHold(request.label, request.point_id))
+            self._uplink.call_once(AddHold(request.label, request.point_id, request.actor))
         except PointMissingError:
             return False
         except StoreError:
