@@ -39,6 +39,11 @@ INVOCATIONS = [
         " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
     ),
     Invocation(
+        "benchmarks/datasets.py",
+        "status --delay 0 --burst-files 100 --objective 10 --repeats 1 --directory {}"
+        " && search {} --files 4000 --pending-files 100",
+    ),
+    Invocation(
         "benchmarks/verification.py",
         "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
         "--duration 1",

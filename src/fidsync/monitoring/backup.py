@@ -45,7 +45,7 @@ PATH_WAIT_SECONDS = 60.0
 _POLL_REUSE_SECONDS = 1.0
 _POLL_WAIT_SECONDS = 0.25  # For the search of the paths of a request that is not interactive.
 _MAX_RECEIVER_SKEW_NS = 5 * 10**9
-_WAIT_SECONDS = 2.0  # For all cached queries of a request. Well below the caller's timeout.
+_WAIT_SECONDS = 1.5  # For all cached queries of a request, so that `status` ends within 3 s.
 
 
 class DamageSummary(msgspec.Struct, frozen=True, kw_only=True):

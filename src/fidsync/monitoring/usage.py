@@ -60,8 +60,12 @@ def sum_pending_bytes(rows: pl.DataFrame) -> pl.DataFrame:
     """Return the `byte_count` of each file. A range that several windows changed counts once."""
     rows = rows.filter(pl.col("length") > 0)
     sizes = rows.sort("point_id").group_by("fid").agg(pl.last("file_size"))
-    ranges = merge_ranges(clip_to_sizes(rows.filter("has_data"), sizes, "file_size"))
-    return ranges.group_by("fid").agg(byte_count=pl.sum("length"))
+    ranges = clip_to_sizes(rows.filter("has_data"), sizes, "file_size").filter(pl.col("length") > 0)
+    may_overlap = ranges["fid"].is_duplicated()
+    sums = merge_ranges(ranges.filter(may_overlap)).group_by("fid").agg(pl.sum("length"))
+    return pl.concat([ranges.filter(~may_overlap)["fid", "length"], sums]).rename(
+        {"length": "byte_count"}
+    )
 
 
 def _find_first_recent_point(repository: Repository, view: View) -> tuple[Point | None, int]:
