@@ -33,12 +33,13 @@ class SettingsProbes:
         return replace(status, nodes=nodes), settings
 
 
-def compare_with_peers(status: Status, own: NodeSettings, peers: list[NodeSettings]) -> Status:
+def compare_with_peers(status: Status, own_name: str, peers: list[NodeSettings]) -> Status:
     """For a node, whose metrics and webhook must show a peer that has missed a reload."""
+    own_digests = next((item.digests for item in peers if item.name == own_name), {})
     messages = [
-        f"{peer.name}: it differs from {own.name} in {', '.join(keys)}; run `fidsync check`"
+        f"{peer.name}: it differs from {own_name} in {', '.join(keys)}; run `fidsync check`"
         for peer in peers
-        if (keys := list_different_keys(own.digests, peer.digests))
+        if (keys := list_different_keys(own_digests, peer.digests))
     ]
     return _add_alerts(status, messages)
 
