@@ -259,13 +259,15 @@ def test_status_judges_by_the_running_objective(create_cluster):
     datasets = [{"name": "home", "path": "/"}]
     cluster.update_settings({"monitoring": {"max_point_age_seconds": 900}, "datasets": datasets})
     assert cluster.get_status()["state"] == reader.read_status().state == "lagging"
+    assert cluster.run_json("status", "--path", "/", expected_exit_code=3)["state"] == "stale"
     assert re.search(
         r"Versions: +\d\S+ on receiver0,sender0", cluster.run("status", expected_exit_code=3).stdout
     )
     reload_nodes(cluster)
     assert cluster.get_status()["state"] == reader.read_status().state == "ok"
-    assert [dataset.name for dataset in reader.config.datasets] == ["home"]
+    assert [dataset.name for dataset in reader.read_status().datasets] == ["home"]
     for name in ("sender0", "receiver0"):
+        wait_until(lambda name=name: 'dataset="home"' in read_metrics(cluster, name))
         wait_until(lambda name=name: re.search(r"age\w* 900.0", read_metrics(cluster, name)))
 
 

@@ -8,7 +8,9 @@ from fidsync.monitoring.backup import PATH_WAIT_SECONDS, GetPathReport
 from fidsync.monitoring.datasets.evaluation import evaluate_path, find_objective
 from fidsync.monitoring.model import PathReport, PathState, PathStatus
 from fidsync.monitoring.observer import Probe
+from fidsync.monitoring.settings import apply_running_values
 from fidsync.protocol.receiver import GetReceiverStatus
+from fidsync.protocol.settings import GetSettings
 from fidsync.rpc.client import Client
 
 _REPLY_MARGIN_SECONDS = 10.0
@@ -17,11 +19,12 @@ _REPLY_MARGIN_SECONDS = 10.0
 class PathReader:
     def __init__(self, config: Config, path: bytes) -> None:
         self._path = path
-        self._objective_seconds = find_objective(path, config)
+        self._config = config  # With the running objectives, once a receiver has answered.
         self._clients = {n.name: Client(n.address, config.primary_tls) for n in config.receivers}
 
     def read_status(self) -> PathStatus:
-        return evaluate_path(self._path, self._fetch_report(), self._objective_seconds)
+        report = self._fetch_report()
+        return evaluate_path(self._path, report, find_objective(self._path, self._config))
 
     def _fetch_report(self) -> PathReport:
         """Prefer the leader, which has seen each publication and has the pending files cached."""
@@ -38,10 +41,15 @@ class PathReader:
                 if status.is_leader:
                     break
         for name in names:
-            query = partial(self._clients[name].call, GetPathReport(self._path))
+            query = partial(self._query_receiver, self._clients[name])
             report_probe = Probe(query, PATH_WAIT_SECONDS + _REPLY_MARGIN_SECONDS)
             report_probe.start_query()
             if not isinstance(report := report_probe.wait_for_result(), FidsyncError):
                 return report
             cause = f"{name}: {report}"
         return PathReport(state=PathState.UNKNOWN, cause=cause)
+
+    def _query_receiver(self, client: Client) -> PathReport:
+        settings = client.call(GetSettings(includes_details=True))
+        self._config = apply_running_values(self._config, [settings])
+        return client.call(GetPathReport(self._path))
