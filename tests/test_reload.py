@@ -14,7 +14,11 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from fidsync.config import PathsConfig, find_node, read_settings
+from fidsync.cluster.certificates import create_certificates
+from fidsync.config import NodeConfig, PathsConfig, find_node, read_config, read_settings
+from fidsync.control.running_config import RunningConfig
+from fidsync.control.survey import list_differences, survey_nodes
+from fidsync.deployment.template import render_config
 from fidsync.encoding import encode_msgpack
 from fidsync.errors import ConfigurationError
 from fidsync.monitoring.dashboard import History
@@ -23,6 +27,7 @@ from fidsync.protocol.receiver import ListReceivers
 from fidsync.protocol.sender import GetSenderStatus, Sync
 from fidsync.protocol.settings import GetSettings, Reload
 from fidsync.rpc.client import Client
+from fidsync.rpc.server import Server
 from fidsync.rpc.workers import WorkerGroup
 from fidsync.sender.coordinator import sync_requests
 from fidsync.sender.node import Sender
@@ -248,6 +253,36 @@ def test_paused_node_that_missed_the_reload_is_reported_by_its_peers(create_clus
     wait_until(lambda: expected in cluster.read_log("sender0"))
     assert reload_nodes(cluster)["sender1"] == "reloaded"
     cluster.run("check")
+
+
+def test_coordinator_that_was_removed_while_paused_is_reported(create_cluster):
+    cluster = create_cluster({"replication": {"lease_timeout_seconds": 3600}}, senders=2)
+    coordinator = cluster.get_node(wait_until(lambda: find_coordinator(cluster)))
+    coordinator.send_signal(signal.SIGSTOP)
+    try:
+        remove_node(cluster, coordinator.name)
+        assert "keep it stopped" in cluster.run("reload").stdout
+        coordinator.send_signal(signal.SIGCONT)
+        wait_until(lambda: f"{coordinator.name} coordinates, but" in list_alerts(cluster))
+    finally:
+        coordinator.send_signal(signal.SIGKILL)
+
+
+def test_agent_needs_no_new_file_for_settings_that_it_ignores(tmp_path):
+    create_certificates(tmp_path / "tls")
+    (path := tmp_path / "agent.toml").write_text(render_config("lustre", "repository"))
+    running = RunningConfig(path, config := read_config(path), "agent", "server0")
+    with contextlib.closing(Server("127.0.0.1:0", config.primary_tls, running.handlers)) as server:
+        agents = [NodeConfig("server0", f"127.0.0.1:{server.port}")]
+
+        def list_descriptions(**changes):
+            source = replace(config.source, agents=agents, **changes)
+            changed = replace(config, source=source, senders=[], paths=PathsConfig(["/a"]))
+            [settings] = survey_nodes(changed, ["agent"], config.primary_tls).settings.values()
+            return [item.description for item in list_differences([settings], changed)]
+
+        assert list_descriptions(metadata_target_count=2) == []
+        assert "source.file_system" in list_descriptions(file_system="other")[-1]
 
 
 def test_status_judges_by_the_running_objective(create_cluster):

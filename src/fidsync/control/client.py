@@ -78,14 +78,16 @@ def hold_snapshot(config: Config, timeout_seconds: float | None = None) -> Itera
 
 
 def fetch_path_rules(config: Config) -> PathsConfig:
-    """Return those that the coordinator runs with, or those of `config` if none answers."""
+    """Return those of the coordinator, or else of any sender, or else of `config`."""
+    paths = config.paths
     for node in config.senders:
         with contextlib.suppress(UnreachableError):
             client = Client(node.address, config.primary_tls)
+            if values := client.call(GetSettings(includes_details=True)).values:
+                paths = values.paths
             if client.call(GetSenderStatus()).is_coordinator:
-                values = client.call(GetSettings(includes_details=True)).values
-                return values.paths if values else config.paths
-    return config.paths
+                break
+    return paths
 
 
 def apply_controls(config: Config) -> None:

@@ -181,7 +181,7 @@ class Sender:
             errors.add(self._coordinator.jobs.error)
         if isolation_error := self._isolation.error:
             errors.add(isolation_error)
-        holder = self._lease.holder
+        holder = None if self._lease.is_held else self._lease.holder
         if holder and all(holder != node.name for node in self._config.senders):
             errors.add(f"{holder} coordinates, but is not among the senders; stop it, or reload")
         errors.update(self._workers.list_errors())
@@ -206,9 +206,9 @@ class Sender:
                 cancellation_scope(self._cycle_token),
                 progress_scope(self._progress.record_completion),
             ):
+                coordinator = self._update_coordinator()
                 self._load_controls()
                 self._check_coordinator()
-                coordinator = self._update_coordinator()
                 if is_cut_due:
                     with telemetry.measure("cycle"):
                         coordinator.run_cycle()
