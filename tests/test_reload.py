@@ -14,7 +14,9 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from fidsync.cluster import launcher
 from fidsync.cluster.certificates import create_certificates
+from fidsync.cluster.topology import ClusterOptions
 from fidsync.config import NodeConfig, PathsConfig, find_node, read_config, read_settings
 from fidsync.control.running_config import RunningConfig
 from fidsync.control.survey import list_differences, survey_nodes
@@ -385,3 +387,13 @@ def test_cluster_up_adds_and_removes_nodes_without_a_restart(cluster):
         cluster.run("sync")
         cluster.run("check")
     assert list_process_ids(cluster, "sender0", "receiver0", "link") == old_ids
+
+
+def test_cluster_up_completes_an_interrupted_reload(cluster):
+    with (
+        mock.patch.object(launcher, "reload_nodes", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        cluster.configure(ClusterOptions(shards=3))
+    run_fidsync("cluster", "up", cluster.directory, "--shards", 3)
+    cluster.run("check")

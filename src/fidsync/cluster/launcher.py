@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import tomli_w
@@ -59,6 +60,7 @@ class LocalCluster:
         self.directory = Path(os.path.realpath(directory))
         self.config_path = self.directory / "fidsync.toml"
         self._link_state_path = self.directory / "link.json"
+        self._reload_marker_path = self.directory / "reload-pending"
 
     def configure(self, options: ClusterOptions) -> None:
         """Create the cluster or apply `options` to it. Stops the nodes that need a restart."""
@@ -77,27 +79,34 @@ class LocalCluster:
             addresses = find_free_addresses(reserved_addresses)
             settings = apply_options(self.directory, old_settings, options, addresses)
             if settings == old_settings:
+                self._finish_reload()
                 return
             # An invalid option, or a server that is not empty, stops no node.
-            source = get_simulator_config(parse_config(settings, self.config_path))
+            source = get_simulator_config(config := parse_config(settings, self.config_path))
             _format_disks(source, {node.name for node in nodes})
             retired_nodes = self._retire_servers(source, nodes)
             old_keys, new_keys = map(_omit_servers, (old_settings, settings))
             if _needs_restart(old_keys, new_keys):
                 stop_nodes([node for node in nodes if node.role in ("sender", "link", "receiver")])
             stop_nodes(retired_nodes if old_keys["source"] == new_keys["source"] else nodes)
+            names = {node.name for node in config.list_nodes()} | {"link"}
+            stop_nodes([node for node in nodes if node.name not in names])
+            self._reload_marker_path.touch()
             self.write_settings(settings)
-            self._reload_nodes(nodes)
+            if self._list_running_roles():
+                added_names = names - {node.name for node in nodes}
+                self._start_nodes([node for node in self.list_nodes() if node.name in added_names])
+            self._finish_reload()
 
-    def _reload_nodes(self, old_nodes: list[Node]) -> None:
-        """Stop the removed nodes. If replication runs, start the added ones, and reload."""
-        nodes = self.list_nodes()
-        old_names, names = ({node.name for node in items} for items in (old_nodes, nodes))
-        stop_nodes([node for node in old_nodes if node.name not in names])
-        running_roles = {node.role for node in nodes if node.get_pid()}
-        if roles := [role for role in REPLICATOR_ROLES if role in running_roles]:
-            self._start_nodes([node for node in nodes if node.name not in old_names])
+    def _finish_reload(self) -> None:
+        """The marker makes the next command complete an interrupted one."""
+        if self._reload_marker_path.exists() and (roles := self._list_running_roles()):
             reload_nodes(self.load_config(), roles)  # A stopped node reads the file at its start.
+        self._reload_marker_path.unlink(missing_ok=True)
+
+    def _list_running_roles(self) -> list[Literal["sender", "receiver"]]:
+        roles = {node.role for node in self.list_nodes() if node.get_pid()}
+        return [role for role in REPLICATOR_ROLES if role in roles]
 
     def load_config(self) -> Config:
         self._check_exists()
