@@ -344,6 +344,8 @@ class RunReader:
             rows = pl.DataFrame(self._decode_columns(groups, data, names))
             if rows.width < len(names):  # Older releases wrote fewer columns.
                 return self._table.conform_rows(rows).select(names)
+            if rows.dtypes == [schema[name] for name in names]:  # A cast costs a query plan.
+                return rows
             return rows.cast({name: schema[name] for name in names})
 
     def read_fid_set(self) -> BitMap64 | None:
@@ -367,7 +369,10 @@ class RunReader:
     ) -> pa.Table:
         # Parquet needs the data at its offset in the file. The rest is never touched.
         image = pa.allocate_buffer(groups[0].offset + len(data))
-        memoryview(image).cast("B")[groups[0].offset :] = data
+        # Unlike a memoryview, NumPy releases the GIL while it copies.
+        np.frombuffer(memoryview(image), np.uint8)[groups[0].offset :] = np.frombuffer(
+            data, np.uint8
+        )
         source = pa.BufferReader(image)
         file = pq.ParquetFile(source, metadata=self._metadata, pre_buffer=False)
         return file.read_row_groups([group.index for group in groups], names, use_threads=False)
