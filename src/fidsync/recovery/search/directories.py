@@ -44,12 +44,16 @@ def iterate_ancestors(directories: dict[int, Directory], fid: int) -> Iterator[i
         fid = directories[fid].parent_fid
 
 
-def read_hints(scanner: TableScanner, fids: Fids) -> pl.DataFrame:
-    """Return `parents` rows that include each link that one of `fids` has had."""
-    view, columns = scanner.view, PARENTS.schema.names()
+def read_hints(scanner: TableScanner, fids: Fids, *, is_brief: bool = False) -> pl.DataFrame:
+    """Return `parents` rows that include each link that one of `fids` has had.
+
+    With `is_brief`, the rows can lack `name`, which is half of the cost, and have other FIDs.
+    """
+    view = scanner.view
+    columns = [name for name in PARENTS.schema if not (is_brief and name == "name")]
     if view.manifest.has_parent_index:
         with contextlib.suppress(*LOSS_ERRORS):  # The scrub reports it.
-            return scanner.read_versions(PARENTS, fids, columns)
+            return scanner.read_versions(PARENTS, fids, columns, is_filtered=not is_brief)
     entries = read_link_hints(view, to_bitmap(pl.Series(fids)))
     is_visible = pl.col("point_id") <= view.point_id
     return PARENTS.conform_rows(entries).filter(is_visible, ~pl.col("deleted"))

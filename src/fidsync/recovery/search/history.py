@@ -12,7 +12,6 @@ from fidsync.recovery.search.scanning import (
     NO_END_ID,
     TableScanner,
     create_fid_filter,
-    filter_by_fids,
 )
 from fidsync.repository.format.arrays import Fids
 from fidsync.repository.format.manifest import Manifest, Point
@@ -86,7 +85,8 @@ class HistoryMeter:
         """Yield `fid` and `length`, with the `point_id` and `end_point_id` that bound its use."""
         resets = CHUNKS.schema.to_frame().select("fid", reset_id="point_id")
         for partition in self._scanner.plan_partitions(CHUNKS, create_fid_filter(fids)):
-            rows = filter_by_fids(self._scanner.read_partition(partition, _CHUNK_COLUMNS), fids)
+            rows = self._scanner.read_partition(partition, _CHUNK_COLUMNS)
+            rows = rows.filter(pl.col("fid").is_in(pl.lit(pl.Series(fids)).implode()))
             if rows.is_empty():
                 continue
             rows = rows.sort("fid", "offset", "is_patch", "point_id")

@@ -24,7 +24,7 @@ import polars as pl
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids, split_by_size
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
-from fidsync.repository.format.tables import ENTRIES, PENDING, Key, Table
+from fidsync.repository.format.tables import ENTRIES, INODES, PENDING, Key, Table
 from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, Tier
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter
@@ -118,8 +118,13 @@ class TableScanner:
             self.report_progress(step, completed_count := completed_count + row_count, total_count)
             yield result
 
-    def read_versions(self, table: Table, fids: Fids, columns: Sequence[str]) -> pl.DataFrame:
-        """Return the unsorted rows whose first key column is one of the distinct `fids`."""
+    def read_versions(
+        self, table: Table, fids: Fids, columns: Sequence[str], *, is_filtered: bool = True
+    ) -> pl.DataFrame:
+        """Return the unsorted rows whose first key column is one of the distinct `fids`.
+
+        Unless `is_filtered`, the result also has the other rows of their row groups.
+        """
         has_fids = create_fid_filter(fids)
         runs = list(filter(has_fids, self.view.list_runs(table)))
         bounds = np.array([(run.first_fid, run.last_fid) for run in runs], np.uint64).reshape(-1, 2)
@@ -130,7 +135,9 @@ class TableScanner:
             for run, reader, _ in self._open_scanned_runs(spans)
             for group in filter(has_fids, reader.groups)
         ]
-        frames = self._filter_groups(groups, columns, lambda rows: filter_by_fids(rows, fids))
+        frames = self._filter_groups(
+            groups, columns, lambda rows: filter_by_fids(rows, fids) if is_filtered else rows
+        )
         if block_spans := [item for item in spans if _prefers_blocks(*item)]:
             is_searched = np.zeros(len(fids), np.bool_)
             for _, span in block_spans:
@@ -195,7 +202,8 @@ class TableScanner:
         self, table: Table, columns: Sequence[str], frames: list[pl.DataFrame]
     ) -> pl.DataFrame:
         rows = pl.concat([table.schema.to_frame().select(columns), *frames])
-        return rows.filter(pl.col("point_id") <= self.view.point_id)
+        is_visible = rows["point_id"] <= self.view.point_id
+        return rows if is_visible.all() else rows.filter(is_visible)
 
     def _merge_groups(
         self, table: Table, may_match: BoundsFilter
@@ -305,9 +313,20 @@ def add_end_ids(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
         pl.col(name) == pl.col(name).shift(-1) for name in table.key_columns
     )
     end_id = pl.when(has_next).then(pl.col("point_id").shift(-1)).otherwise(NO_END_ID)
-    # A `pending` tombstone also hides a row with its own point ID.
-    order = ["point_id", "deleted"] if table is PENDING else ["point_id"]
-    return versions.sort(*table.key_columns, *order).with_columns(end_point_id=end_id)
+    return _sort_versions(table, versions).with_columns(end_point_id=end_id)
+
+
+def _sort_versions(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
+    if table is not INODES or versions.is_empty():
+        # A `pending` tombstone also hides a row with its own point ID.
+        order = ["point_id", "deleted"] if table is PENDING else ["point_id"]
+        return versions.sort(*table.key_columns, *order)
+    # A stable sort merges the sorted rows of each run, at a third of the cost of two columns.
+    fids, point_ids = versions["fid"].to_numpy(), versions["point_id"].to_numpy()
+    indexes = fids.argsort(kind="stable")
+    fid_ranks = np.cumulative_sum(np.diff(fids[indexes]) != 0, include_initial=True)
+    keys = fid_ranks * (point_ids.max() + 1) + point_ids[indexes]
+    return versions[pl.Series(indexes[keys.argsort(kind="stable")].astype(np.uint32))]
 
 
 def select_live(table: Table, versions: pl.DataFrame) -> pl.DataFrame:

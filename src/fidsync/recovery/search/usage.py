@@ -6,10 +6,9 @@ sum is assigned to the child of the root that it is below.
 """
 
 import enum
-import pickle
 import stat
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -38,6 +37,7 @@ from fidsync.recovery.search.scanning import (
     select_live,
 )
 from fidsync.recovery.search.subtree import find_subtree, resolve_paths
+from fidsync.repository.format.arrays import Fids
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.query.view import View
@@ -89,7 +89,7 @@ class _RangeUsage(NamedTuple):
 
     row_count: int
     directories: pl.DataFrame  # `fid`, `parent_fid`, `name` and `is_live`, sorted.
-    sums: pl.DataFrame  # By `parent_fid`, `owner`, `linked_fid` and the holds.
+    sums: bytes  # An Arrow stream. By `parent_fid`, `owner`, `linked_fid` and the holds.
 
 
 def measure_usage(
@@ -104,21 +104,24 @@ def measure_usage(
     root_fid = _resolve_directory(scanner, path)
     history = HistoryMeter(scanner, points)
     meter = _RangeMeter(scanner, history, root_fid, grouping, base or points[-1])
-    top_frames, range_count = [], 0
+    top_frames, lengths = [], []
     with DirectoryTree(root_fid) as tree, tempfile.TemporaryFile() as file:
-        for _, directories, sums in meter.scan_ranges():
+        for _, directories, data in meter.scan_ranges():
             tree.add_directories(*(directories[name].to_numpy() for name in ("fid", "parent_fid")))
             children = directories.filter(parent_fid=root_fid).remove(fid=root_fid)
             top_frames.append(copy_names(children))
-            pickle.dump(sums, file)
-            range_count += 1
+            lengths.append(file.write(data))
         tree.link_directories()
         file.seek(0)
         top_keys = _create_top_keys(pl.concat(top_frames), root_fid, path)
+
+        def assign_range(data: bytes) -> pl.DataFrame:
+            return _assign_sums(pl.read_ipc_stream(data), tree, top_keys, grouping)
+
         frames = []
-        for index in range(range_count):
-            report_progress("Adding up directories", index, range_count)
-            frames.append(_assign_sums(pickle.load(file), tree, top_keys, grouping))
+        for index, frame in enumerate(map_in_threads(assign_range, map(file.read, lengths))):
+            report_progress("Adding up directories", index, len(lengths))
+            frames.append(frame)
             if len(frames) > _MAX_UNMERGED_FRAME_COUNT:
                 frames = [_sum_by(pl.concat(frames), "key", *_HOLD_COLUMNS)]
     sums = pl.concat(frames)
@@ -163,7 +166,7 @@ class _RangeMeter:
 
     def scan_ranges(self) -> Iterator[_RangeUsage]:
         # A range has rows of three tables in memory.
-        scanner, length = self._scanner, scanning.PARTITION_ROW_COUNT // 2
+        scanner, length = self._scanner, scanning.PARTITION_ROW_COUNT * 3 // 4
 
         def measure_partition(partition: Partition) -> _RangeUsage:
             versions = scanner.read_partition(partition, self._columns)
@@ -218,13 +221,14 @@ class _RangeMeter:
             excluded_files=is_excluded,
             excluded_bytes=size * is_excluded,
         )
-        present = present.group_by(keys).sum().cast({pl.UInt32: pl.Int64})
+        # A job usually fills one directory with consecutive FIDs.
+        present = _sum_adjacent_rows(present, keys).group_by(keys).sum()
         changed = files.filter("has_history").select("fid", *keys)
         history = self._history.measure_files(select_fids(changed["fid"])).join(changed, "fid")
         history = history.group_by(*keys, *_HOLD_COLUMNS).agg(pl.sum("history_bytes"))
         sums = pl.concat([present, history], how="diagonal")
         sums = sums.with_columns(pl.col(_HOLD_COLUMNS).fill_null(NO_HOLD))
-        return _RangeUsage(row_count, directories, sums)
+        return _RangeUsage(row_count, directories, sums.write_ipc_stream(None).getvalue())
 
     def _summarize_inodes(self, versions: pl.DataFrame) -> pl.DataFrame:
         """Return one row for each FID, from its last version that is no tombstone."""
@@ -262,19 +266,27 @@ class _RangeMeter:
     def _read_links(self, inodes: pl.DataFrame) -> pl.DataFrame:
         """Join each live inode with its links, and each deleted one with its last.
 
-        The links of one FID are adjacent, and sorted by `parent_fid`.
+        The links of one FID are adjacent, and sorted by `parent_fid`. Only the children of the root
+        are certain to have a `name`.
         """
         fids = inodes["fid"].to_numpy()
-        hints = read_hints(self._scanner, fids)
-        indexes = fids.searchsorted(hints["fid"].to_numpy())
-        is_single = np.bincount(indexes, minlength=len(fids))[indexes] == 1
-        links = hints.hstack(inodes.drop("fid")[indexes])
-        # Most inodes have had one name, and need no sorting.
+        hints = read_hints(self._scanner, fids, is_brief=True)
+        inodes = inodes.hstack(_summarize_hints(hints, fids))
+        # Most inodes have had all their names in one directory, so the names need not be read.
         is_simple = (
-            pl.lit(pl.Series(is_single)) & (pl.col("link_count") > 0) & ~pl.col("is_pending")
+            pl.col("has_one_parent")
+            & (pl.col("added_count") > pl.col("deleted_count") * pl.col("is_live"))
+            & (pl.col("link_count") > 0)
+            & ~pl.col("is_pending")
+            & ~(pl.col("is_directory") & (pl.col("parent_fid") == self._root_fid))
         )
-        others = self._resolve_hints(links.remove(is_simple))
-        return pl.concat([links.filter(is_simple, ~pl.col("deleted")), others])
+        inodes = inodes.with_columns(is_simple=is_simple)
+        links = inodes.filter("is_simple").with_columns(name=pl.lit(None, pl.Binary))
+        if (others := inodes.filter(~pl.col("is_simple"), pl.col("added_count") > 0)).is_empty():
+            return links
+        hints = read_hints(self._scanner, others["fid"].to_numpy())
+        other_links = self._resolve_hints(hints.join(others.drop("parent_fid"), "fid"))
+        return pl.concat([links, other_links.select(links.columns)])
 
     def _resolve_hints(self, hints: pl.DataFrame) -> pl.DataFrame:
         links = add_end_ids(PARENTS, hints).remove("deleted")
@@ -288,6 +300,37 @@ class _RangeMeter:
             links = pl.concat([links.remove(is_doubtful), confirmed])
         links = pl.concat([links, last_links.unique("fid", keep="last")])
         return links.drop("end_point_id").sort("fid", "parent_fid")
+
+
+def _summarize_hints(hints: pl.DataFrame, fids: Fids) -> pl.DataFrame:
+    """Return one row for each of `fids`, with the `parent_fid` of any of its hints."""
+    hint_fids, parent_fids, is_deleted = (
+        hints[name].to_numpy() for name in ("fid", "parent_fid", "deleted")
+    )
+    length = len(fids) + 1  # The last item collects the hints of other FIDs.
+    indexes = fids.searchsorted(hint_fids)
+    indexes[np.append(fids, np.uint64(0))[indexes] != hint_fids] = len(fids)
+    chosen_fids = np.zeros(length, np.uint64)
+    chosen_fids[indexes] = parent_fids
+    has_one_parent = np.ones(length, np.bool_)
+    has_one_parent[indexes[chosen_fids[indexes] != parent_fids]] = False
+    columns = {
+        "parent_fid": chosen_fids,
+        "has_one_parent": has_one_parent,
+        "added_count": np.bincount(indexes[~is_deleted], minlength=length),
+        "deleted_count": np.bincount(indexes[is_deleted], minlength=length),
+    }
+    return pl.DataFrame(columns).head(-1)
+
+
+def _sum_adjacent_rows(rows: pl.DataFrame, keys: Sequence[str]) -> pl.DataFrame:
+    """Like `group_by(keys).sum()`, without hashing. Equal keys that are not adjacent remain."""
+    key_arrays = [rows[name].to_numpy() for name in keys]
+    is_last = np.ones(rows.height, np.bool_)
+    is_last[:-1] = np.logical_or.reduce([values[1:] != values[:-1] for values in key_arrays])
+    # Unlike `reduceat`, a cumulative sum releases the GIL.
+    totals = rows.with_columns(pl.exclude(keys).cast(pl.Int64).cum_sum()).filter(pl.Series(is_last))
+    return totals.with_columns(pl.exclude(keys) - pl.exclude(keys).shift(1, fill_value=0))
 
 
 def _resolve_directory(scanner: TableScanner, path: bytes) -> int:
