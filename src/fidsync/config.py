@@ -195,6 +195,9 @@ class RetentionConfig(Section, frozen=True):
     keep_all_seconds: SecondsOrZero = 3600.0
     keep_hourly_seconds: SecondsOrZero = 2 * 86400.0
     keep_daily_seconds: SecondsOrZero = 30 * 86400.0
+    # UNSET counts as 0, and is not stored. Release 0.3 takes unknown keys in a manifest for damage.
+    keep_monthly_seconds: SecondsOrZero | msgspec.UnsetType = msgspec.UNSET
+    keep_yearly_seconds: SecondsOrZero | msgspec.UnsetType = msgspec.UNSET
 
 
 class ScrubConfig(Section, frozen=True):
@@ -206,6 +209,7 @@ class MonitoringConfig(Section, frozen=True):
     poll_interval_seconds: Seconds = 2.0  # Of the metrics, the webhook and the dashboard.
     webhook_url: Annotated[str, msgspec.Meta(pattern="^https?://")] | None = None
     repository_quota_bytes: Count | None = None  # Only for the alert. Nothing enforces it.
+    max_mirror_age_seconds: Seconds = 900.0
 
     def __post_init__(self) -> None:
         if re.match(r"https?://[^/?#]*@", self.webhook_url or ""):
