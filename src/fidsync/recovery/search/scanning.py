@@ -7,13 +7,12 @@ and the memory of worker processes.
 import bisect
 import collections
 import contextlib
-import dataclasses
 import functools
 import heapq
 import itertools
 import os
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
 
@@ -43,6 +42,7 @@ _SCANNED_ROWS_PER_LOOKUP = 200  # A lookup of one FID costs about as much as dec
 
 T = TypeVar("T")
 ResultT = TypeVar("ResultT")
+SizedT = TypeVar("SizedT", bound=Sized)
 
 
 class Partition(NamedTuple):
@@ -103,18 +103,19 @@ class TableScanner:
         step: str,
         table: Table,
         columns: Sequence[str],
-        process_rows: Callable[[pl.DataFrame], T],
+        process_rows: Callable[[pl.DataFrame], SizedT],
         may_match: BoundsFilter = lambda _: True,
-    ) -> Iterator[T]:
+    ) -> Iterator[SizedT]:
         """Yield the result of `process_rows` for each partition, in key order."""
 
-        def process_partition(partition: Partition) -> tuple[int, T]:
+        def process_partition(partition: Partition) -> tuple[int, SizedT]:
             return partition.row_count, process_rows(self.read_partition(partition, columns))
 
         completed_count, total_count = 0, self.count_rows(table, may_match)
         self.report_progress(step, 0, total_count)
         partitions = self.plan_partitions(table, may_match)
-        for row_count, result in map_in_threads(process_partition, partitions):
+        results = map_in_threads(process_partition, partitions)
+        for row_count, result in _read_ahead(results, lambda item: len(item[1])):
             self.report_progress(step, completed_count := completed_count + row_count, total_count)
             yield result
 
@@ -180,9 +181,10 @@ class TableScanner:
     def _search_blocks(
         self, table: Table, spans: list[tuple[Run, slice]], ranges: KeyRanges
     ) -> Iterator[pl.DataFrame]:
-        """Search all tiers at once. A view searches them in turn, with a request for each."""
-        ranges = dataclasses.replace(ranges, probes=None)  # Loading a filter costs a request too.
-        return self.view.scanner.blocks.search_runs(table, spans, ranges)
+        """Most keys are only in the deepest level, so filters save most requests to the others."""
+        deepest_level = max((run.level for run, _ in spans), default=0)
+        sparse_keys = {run.object_key for run, _ in spans if run.level < deepest_level}
+        return self.view.scanner.blocks.search_runs(table, spans, ranges, sparse_keys)
 
     def _filter_groups(
         self, groups: list[tuple[Run, RowGroup]], columns: Sequence[str], filter_rows: RowFilter
@@ -256,7 +258,9 @@ class TableScanner:
         return frames
 
 
-def map_in_threads(function: Callable[[T], ResultT], items: Iterable[T]) -> Iterator[ResultT]:
+def map_in_threads(
+    function: Callable[[T], ResultT], items: Iterable[T]
+) -> Generator[ResultT, None, None]:
     """Like `map`. Only a few results wait for the caller."""
     thread_count = min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
     futures: collections.deque[Future[ResultT]] = collections.deque()
@@ -270,6 +274,33 @@ def map_in_threads(function: Callable[[T], ResultT], items: Iterable[T]) -> Iter
             yield futures.popleft().result()
     finally:
         executor.shutdown(cancel_futures=True)
+
+
+def _read_ahead(items: Generator[T, None, None], count_rows: Callable[[T], int]) -> Iterator[T]:
+    """Continue `items` while the caller waits for lookups, up to `PARTITION_ROW_COUNT` rows."""
+    is_needed = threading.Event()
+
+    def collect_items() -> list[T]:
+        batch, row_count = [], 0
+        for item in items:
+            batch.append(item)
+            if (
+                row_count := row_count + count_rows(item)
+            ) >= PARTITION_ROW_COUNT or is_needed.is_set():
+                break
+        return batch
+
+    with contextlib.closing(items), ThreadPoolExecutor(1) as executor:
+        try:
+            is_needed.set()
+            future = executor.submit(collect_items)
+            while batch := future.result():
+                is_needed.clear()
+                future = executor.submit(collect_items)
+                yield from batch
+                is_needed.set()
+        finally:
+            is_needed.set()
 
 
 def create_fid_filter(fids: Fids) -> BoundsFilter:
