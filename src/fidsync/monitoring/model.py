@@ -5,6 +5,8 @@ import pwd
 
 import msgspec
 
+from fidsync.protocol.sender import CatchUpProgress
+
 
 class State(enum.StrEnum):
     OK = enum.auto()
@@ -32,6 +34,7 @@ class AlertName(enum.StrEnum):
     SOURCE_INCONSISTENT = enum.auto()
     CERTIFICATE_EXPIRING = enum.auto()
     REPOSITORY_FILLING = enum.auto()
+    MIRROR_STALE = enum.auto()
     FILES_EXCLUDED = enum.auto()
     DATASET_STALE = enum.auto()
     DATASET_MISSING = enum.auto()
@@ -75,6 +78,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_leader: bool = False
     errors: list[str] = []
     activity: str | None = None
+    catch_up: CatchUpProgress | None = None  # Of the coordinator.
     sent_bytes: int | None = None
     version: str | None = None
 
@@ -133,6 +137,12 @@ class LinkUsage(msgspec.Struct, frozen=True, kw_only=True):
     pending: Usage
     sent: Usage
     sent_interval_seconds: float
+
+
+class MirrorAge(msgspec.Struct, frozen=True):
+    hold_label: str
+    point_id: int | None  # The last that it has equaled; None if it is incomplete or modified.
+    age_seconds: float | None
 
 
 class PointSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -200,6 +210,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     max_bytes_per_second: float | None
     shards: list[ShardStatus]
     nodes: list[NodeStatus]
+    mirrors: list[MirrorAge] | None = None
     recent_points: list[PointSummary]  # Newest first.
     datasets: list[DatasetStatus] = []
 

@@ -17,12 +17,19 @@ class PausedError(FidsyncError):
     """An operator has paused replication."""
 
 
+class CatchUpProgress(msgspec.Struct, frozen=True):
+    record_count: int
+    finished_fraction: float  # An estimate, which weighs each step by its usual duration.
+    seconds_left: float | None  # None until the logs are read, and while no task finishes.
+
+
 class SenderStatus(msgspec.Struct, frozen=True):
     is_coordinator: bool
     errors: list[str]
     sent_bytes: int  # Since the sender started.
     activity: str | None  # The coordinator's current step.
     load: Load
+    catch_up: CatchUpProgress | None = None
 
 
 class GetSenderStatus(CrossSiteRequest[SenderStatus]):

@@ -4,6 +4,7 @@ Both choices serve efficiency only. They need no agreement, and no request to th
 """
 
 import contextlib
+import functools
 import ipaddress
 import itertools
 import random
@@ -30,7 +31,10 @@ _TIMEOUT_SECONDS = 1.5  # Within one site.
 _FAILURE_DELAY_SECONDS = 10.0  # For which a failed receiver gets no cache reads.
 _MIN_CHECKED_KEY_COUNT = 64
 _MAX_CHECKED_KEY_COUNT = 512  # By one peer: one round of requests, and about 0.5 s of its CPU.
-_MAX_TRANSFER_COUNT = 16  # Bounds memory. The preferred host reads further objects from the store.
+_MAX_TESTED_RANGE_COUNT = 1024  # Each host owns some of so many.
+# These bound memory. The preferred host reads further objects from the store.
+_MAX_TRANSFER_COUNT, _MAX_LARGE_TRANSFER_COUNT = 16, 2
+_MIN_LARGE_OBJECT_BYTES = 8 << 20
 
 
 class LeaderStatus(msgspec.Struct, frozen=True):
@@ -108,6 +112,7 @@ class Peers:
         self._retry_times: dict[str, float] = {}
         self._threads = ThreadPoolExecutor(64)
         self._transfer_slots = threading.Semaphore(_MAX_TRANSFER_COUNT)
+        self._large_transfer_slots = threading.Semaphore(_MAX_LARGE_TRANSFER_COUNT)
         self.set_receivers(config.receivers)
 
     def set_receivers(self, nodes: Sequence[NodeConfig]) -> None:
@@ -120,6 +125,8 @@ class Peers:
             client = clients.get(address) or Client(address, self._tls, _TIMEOUT_SECONDS)
             peers[node.name] = _Peer(host, client)
         self._peers = peers
+        self._select_owner_host = functools.lru_cache(1 << 15)(self._rank_owner_hosts)
+        self.select_host = functools.lru_cache(1 << 15)(self._select_host)
 
     def list_names(self) -> list[str]:
         return list(self._peers)
@@ -145,13 +152,19 @@ class Peers:
                     return msgspec.structs.replace(status, leader_name=name)
         return None
 
-    def select_host(self, key: str) -> str:
+    def owns_any_range(self, range_indexes: range) -> bool:
+        hosts = map(self._select_owner_host, range_indexes[:_MAX_TESTED_RANGE_COUNT])
+        return self.host in hosts
+
+    def _select_host(self, key: str) -> str:
         """Return the host that caches the object: that of its range's owner, if it has one."""
-        peers = self._peers
         if (range_index := parse_range_tag(key)) is None:
-            hosts = {peer.host for peer in peers.values()}
+            hosts = {peer.host for peer in self._peers.values()}
             return max(hosts, key=lambda host: rank_owner(host, key))
-        return peers[max(peers, key=lambda name: rank_owner(name, range_index))].host
+        return self._select_owner_host(range_index)
+
+    def _rank_owner_hosts(self, range_index: int) -> str:
+        return max(self._peers.items(), key=lambda item: rank_owner(item[0], range_index))[1].host
 
     def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
         ranges_by_host: dict[str, list[ObjectRange]] = {}
@@ -166,16 +179,19 @@ class Peers:
             for item, data in zip(items, reply or [], strict=False)
         }
 
-    def send_object(self, key: str, data: Buffer) -> None:
-        host = self.select_host(key)
-        if host != self.host and self._transfer_slots.acquire(blocking=False):
+    def send_object(self, key: str, data: Buffer) -> bool:
+        if (host := self.select_host(key)) == self.host:
+            return False
+        is_large = len(data) >= _MIN_LARGE_OBJECT_BYTES
+        slots = self._large_transfer_slots if is_large else self._transfer_slots
+        if slots.acquire(blocking=False):
             request = AddCachedObject(key, memoryview(data))
             try:
                 transfer = self._threads.submit(self._call_host, host, request)
+                transfer.add_done_callback(lambda _: slots.release())
             except RuntimeError:  # The task limit. The preferred host reads from the store instead.
-                self._transfer_slots.release()
-                return
-            transfer.add_done_callback(lambda _: self._transfer_slots.release())
+                slots.release()
+        return True
 
     def discard_object(self, key: str) -> None:
         if (host := self.select_host(key)) != self.host:

@@ -193,6 +193,7 @@ class Sender:
             sent_bytes=self._uplink.queue.stored_bytes + self._worker_bytes.total(),
             activity=progress.activity or self._job_progress.activity,
             load=telemetry.get_load(),
+            catch_up=progress.catch_up.estimate_progress() if self._lease.is_held else None,
         )
 
     def _coordinate_once(self) -> None:
@@ -362,7 +363,7 @@ class Sender:
                 self._controls_error = f"{self._node.name} cannot read the controls: {error}"
                 raise
             self._is_paused, self._controls_error = controls.is_paused, None
-            limit = controls.max_bytes_per_second
+            limit = controls.get_limit(time.time())
             self._uplink.queue.max_bytes_per_second = limit and limit / len(self._config.senders)
 
     def _check_coordinator(self) -> None:
