@@ -22,7 +22,6 @@ def small_limits(monkeypatch):
     monkeypatch.setattr(runs, "ROW_GROUP_ROWS", 5)
     monkeypatch.setattr(scan, "BATCH_MEMORY_BYTES", 1000)
     monkeypatch.setattr(levels, "RUN_ROWS", 6)
-    monkeypatch.setattr(levels, "FIRST_SORTED_LEVEL_RUNS", 3)
     monkeypatch.setattr(levels, "LEVEL_RATIO", 2)
     monkeypatch.setattr(levels, "FANOUT", 2)
     monkeypatch.setattr(catalog, "POINTS_PER_PAGE", 3)

@@ -1,4 +1,3 @@
-import itertools
 import threading
 
 import pytest
@@ -6,16 +5,20 @@ from msgspec.structs import asdict, replace
 
 from fidsync.errors import CorruptDataError
 from fidsync.repository.format.damage import Damage
+from fidsync.repository.format.fid_ranges import get_range_index
 from fidsync.repository.format.runs import Bounds, read_run
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, ENTRIES, PENDING
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance import runner as maintenance
 from fidsync.repository.maintenance.compaction import CompactionJob
+from fidsync.repository.maintenance.key_density import choose_split_fids
 from fidsync.repository.maintenance.levels import Merge
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.policy import prune_points
 from tests.repository.backfill_model import BackfillHistory
 from tests.repository.model import KEEP_NOTHING, History, Window, create_maintenance, list_runs
+
+NO_RECLAIM = levels.ReclaimGoal(0, 0, set(), clock_ns=0)
 
 
 def claim_runs(repository, runs, node_index=None):
@@ -24,6 +27,13 @@ def claim_runs(repository, runs, node_index=None):
 
 def execute_job(job, stop=None, **options):
     return job.execute(lambda rows, _: (rows, 0), stop or threading.Event(), **options)
+
+
+def check_no_dead_rows(repository, state):
+    for table, expected in vars(state).items():
+        runs = [run for run in list_runs(repository) if run.table == table]
+        live_count = sum((~read_run(repository.store, run)["deleted"]).sum() for run in runs)
+        assert live_count == len(expected), table
 
 
 def test_maintenance_preserves_every_retained_point(repository, small_limits):
@@ -45,10 +55,7 @@ def test_maintenance_preserves_every_retained_point(repository, small_limits):
     tasks.reclaim_space()
     history.check_points(Repository.open(repository.store.url))
     tasks.check_integrity()
-    for table, expected in vars(history.states[24]).items():
-        runs = [run for run in list_runs(repository) if run.table == table]
-        live_count = sum((~read_run(repository.store, run)["deleted"]).sum() for run in runs)
-        assert live_count == len(expected), table
+    check_no_dead_rows(repository, history.states[24])
 
 
 @pytest.mark.parametrize("applies_resets", [False, True])
@@ -115,32 +122,108 @@ def test_contents_rows_of_deleted_files_are_dropped(repository):
         assert [fid for rows in view.scan_table(CONTENTS) for fid in rows["fid"]] == [2]
 
 
-def test_key_ranges_of_one_table_are_compacted_concurrently(repository, small_limits, monkeypatch):
-    monkeypatch.setattr(levels, "RUNS_PER_PARTITION", 1)
-    monkeypatch.setattr(levels, "FIRST_SORTED_LEVEL_RUNS", 1000)
-    history, job_counts = History(repository), []
-    goal = levels.ReclaimGoal(0, 0, set(), clock_ns=0)
+def claim_merges(repository, goal=NO_RECLAIM):
+    """Return all merges that can run at the same time."""
 
-    def claim_merge():
-        return CompactionJob.claim(
-            repository, lambda _, runs, keys: levels.choose_merge(runs, keys, goal), None
-        )
+    def choose_merge(_manifest, runs, claimed_keys):
+        return levels.choose_merge(runs, claimed_keys, goal)
 
-    for point_id in range(1, 13):
-        window = Window(repository, history.states[point_id - 1])
-        for fid in history.random.sample(range(500), 20):
-            window.set_inode(fid, point_id)
-        history.states[point_id] = window.state
-        window.publish()
-        while jobs := list(iter(claim_merge, None)):
-            job_counts.append(sum(job.merge.output_level == 2 for job in jobs))
-            for job in reversed(jobs):
-                execute_job(job)
+    return list(iter(lambda: CompactionJob.claim(repository, choose_merge, None), None))
+
+
+def publish_inodes(history, fids, size):
+    """A `size` of None deletes them."""
+    window = Window(history.repository, history.states[max(history.states)])
+    for fid in fids:
+        window.set_inode(fid, size)
+    history.states[window.point_id] = window.state
+    window.publish()
+
+
+def count_enclosing_runs(runs, fid):
+    return sum(run.first_fid <= fid <= run.last_fid for run in runs)
+
+
+def test_walk_is_merged_concurrently_and_few_times(repository, monkeypatch):
+    monkeypatch.setattr("fidsync.repository.format.runs.ROW_GROUP_ROWS", 8)
+    monkeypatch.setattr(levels, "RUN_ROWS", 64)
+    history, job_counts, merged_row_count = History(repository), [], 0
+    fids = history.random.sample(range(1 << 20), 16 * 128)
+    for start in range(0, len(fids), 128):
+        publish_inodes(history, fids[start : start + 128], start)
+        while jobs := claim_merges(repository):
+            job_counts.append(len(jobs))
+            merged_row_count += sum(run.row_count for job in jobs for run in execute_job(job))
+        runs = list_runs(repository)
+        for level in {run.level for run in runs}:
+            level_runs = [run for run in runs if run.level == level]
+            assert max(count_enclosing_runs(level_runs, fid) for fid in fids) < levels.LEVEL_RATIO
     assert max(job_counts) >= 3
+    assert merged_row_count <= 3.2 * len(fids)  # Once from level 0, and twice for 4 x 4 windows.
+    assert max(count_enclosing_runs(runs, fid) for fid in fids) <= 4
     history.check_points()
-    runs = [run for run in list_runs(repository) if run.level == 2]
-    bounds = sorted((run.first_fid, run.last_fid) for run in runs)
-    assert all(last < first for (_, last), (first, _) in itertools.pairwise(bounds))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_concurrent_merges_and_reclaims_preserve_every_retained_point(
+    repository, small_limits, seed
+):
+    history, tasks, jobs = History(repository, seed), create_maintenance(repository), []
+    generator = history.random
+    publish_inodes(history, range(0, 240, 3), 0)
+    for size in range(1, 13):
+        history.publish_windows(hold_probability=0.2)
+        start = generator.randrange(240)
+        fids = generator.choice([range(start, start + 12), generator.sample(range(240), 4)])
+        publish_inodes(history, fids, generator.choice([size, None]))
+        prune_points(repository, KEEP_NOTHING)
+        manifest = repository.read_manifest()
+        goal = levels.ReclaimGoal(manifest.prune_clock_ns, manifest.prune_point_id, set(), None)
+        jobs += claim_merges(repository, generator.choice([goal, NO_RECLAIM, NO_RECLAIM]))
+        generator.shuffle(jobs)
+        while len(jobs) > 2 * (size < 12):  # The others end after later windows and merges.
+            execute_job(jobs.pop())
+        history.check_points()
+    for label in repository.read_manifest().holds:
+        repository.release_hold(label)
+    prune_points(repository, KEEP_NOTHING)
+    tasks.reclaim_space()
+    history.check_points()
+    tasks.check_integrity()
+    check_no_dead_rows(repository, history.states[max(history.states)])
+
+
+def test_sparse_tombstones_are_reclaimed_in_bounded_merges(repository, small_limits, monkeypatch):
+    monkeypatch.setattr(levels, "MAX_MERGED_RUNS", 4)
+    history = History(repository)
+    for fids, size in ((range(0, 120, 2), 1), (range(1, 120, 2), 1), (range(0, 120, 30), None)):
+        publish_inodes(history, fids, size)
+        while jobs := claim_merges(repository):
+            list(map(execute_job, jobs))
+    prune_points(repository, KEEP_NOTHING)
+    manifest, row_counts = repository.read_manifest(), []
+    goal = levels.ReclaimGoal(manifest.prune_clock_ns, manifest.prune_point_id, set(), None)
+    while jobs := claim_merges(repository, goal):
+        row_counts += [sum(run.row_count for run in job.merge.inputs) for job in jobs]
+        list(map(execute_job, jobs))
+    assert max(row_counts) <= 4 * levels.RUN_ROWS
+    assert sum(row_counts) <= 3 * 120
+    assert sum(run.row_count for run in list_runs(repository)) == 116
+    history.check_points()
+
+
+def test_outputs_are_split_at_the_bounds_of_owned_ranges():
+    fids = [(index << 27) + (offset << 10) + 5 for index in range(3, 9) for offset in range(100)]
+    groups = [
+        Bounds(
+            first_row_key=(fid,), last_row_key=(fid,), min_point_id=1, max_point_id=1, row_count=1
+        )
+        for fid in fids
+    ]
+    split_fids = choose_split_fids(groups, [0.01] * len(groups))
+    assert split_fids == [index << 27 for index in range(4, 9)]
+    assert list(map(get_range_index, split_fids)) == list(range(4, 9))
+    assert choose_split_fids(groups[:1] * 9, [1.0] * 9) == []
 
 
 def test_renewal_keeps_a_claim_without_a_commit(repository, monkeypatch):

@@ -178,11 +178,11 @@ INVOCATIONS = [
         "--rows 20000 --windows 3 --nodes 1",
         "BUILD_FILES_PER_WINDOW = 2000; STEADY_FILES_PER_WINDOW = 200; LOOKUP_COUNT = 5",
     ),
-    Invocation("experiments/bulk_compaction.py", "--windows 3 --window-runs 4"),
+    Invocation("experiments/compaction_levels.py", "--files 9000000 --seconds 20 --leveled"),
     Invocation("experiments/history_lookups.py", "--versions 100 --files 2"),
     Invocation("experiments/chunking.py", constants="FILE_BYTES = 8 * MIB; GRID_SHAPE = (36, 72)"),
     Invocation("experiments/codec_choice.py", "docs/*.md"),
-    Invocation("experiments/compaction_levels.py", "--files 1000000 --windows 20"),
+    Invocation("experiments/compaction_levels.py", "--files 9000000 --seconds 20"),
     Invocation("experiments/lookup_structures.py", "--files 20000"),
     Invocation(
         "experiments/ordered_replay.py",

@@ -5,7 +5,9 @@ import functools
 import threading
 import time
 
-from fidsync.background import Backoff, ErrorReporter, ErrorSet, start_loop
+import pyarrow as pa
+
+from fidsync.background import Backoff, ErrorReporter, ErrorSet, start_loop, start_thread
 from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import Config, NodeConfig, find_node, load_config
 from fidsync.errors import FidsyncError
@@ -15,11 +17,11 @@ from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.processes import BackgroundProcess, raise_descriptor_limit
 from fidsync.receiver.caching import open_cached_store
-from fidsync.receiver.leadership import LeaderClient
+from fidsync.receiver.leadership import LeaderClient, MergeClient
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
 from fidsync.receiver.worker import ReceiverState, WorkerReport, assign_lanes, serve_requests
-from fidsync.repository.maintenance.runner import run_maintenance
+from fidsync.repository.maintenance.runner import run_maintenance, run_merges
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.encrypted import EncryptedStore
@@ -27,6 +29,7 @@ from fidsync.repository.store.slot_repair import SlotRepair
 from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.rpc.workers import WorkerChannel, WorkerGroup, count_workers
 
+_WORKERS_PER_MERGE_PROCESS = 4
 _SLOT_CHECK_INTERVAL_SECONDS = 5.0
 _MAX_SLOT_CHECK_INTERVAL_SECONDS = 60.0
 
@@ -41,6 +44,10 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
         "maintenance", functools.partial(_maintain_repository, config, node)
     )
     lanes = assign_lanes(count_workers(node, config.senders + config.receivers))
+    merge_processes = [
+        BackgroundProcess("merge", functools.partial(_merge_runs, config, node))
+        for _ in range(len(lanes) // _WORKERS_PER_MERGE_PROCESS)
+    ]
     workers = WorkerGroup[WorkerReport, ReceiverState](
         lanes, functools.partial(_run_worker, config, node)
     )
@@ -52,6 +59,9 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     def supervise_maintenance(report_error: ErrorReporter) -> None:
         errors = ErrorSet(report_error)
         _start_slot_repair(receiver, errors)
+        for index, process in enumerate(merge_processes):
+            report = functools.partial(errors.set_error, f"merge process {index}")
+            start_thread(functools.partial(process.supervise_process, report))
         maintenance.supervise_process(functools.partial(errors.set_error, ""))
 
     receiver.run({**handlers, **observer.handlers}, supervise_maintenance)
@@ -84,8 +94,11 @@ def _run_worker(
     serve_requests(config, node, channel)
 
 
-def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
+def _start_background_process(config: Config, node: NodeConfig) -> tuple[Repository, Peers]:
+    """Configure this process, and wait until the repository exists."""
     configure_logging(node.name)
+    retain_freed_buffers()
+    pa.set_memory_pool(pa.system_memory_pool())  # The default keeps free pages for each thread.
     peers = Peers(config, node)
     backoff = Backoff(1.0)
     while True:
@@ -96,6 +109,16 @@ def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorRe
             break
         time.sleep(backoff.record_failure())
     repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
+    return repository, peers
+
+
+def _merge_runs(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
+    repository, peers = _start_background_process(config, node)
+    run_merges(repository, threading.Event(), report_error, MergeClient(repository, peers))
+
+
+def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
+    repository, peers = _start_background_process(config, node)
     leader = LeaderClient(repository, peers)
     run_maintenance(
         repository,

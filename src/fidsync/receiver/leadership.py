@@ -69,7 +69,7 @@ class Leadership:
         self._maintenance_time = time.monotonic()
         # Every receiver asks every second, and the answer rarely differs.
         self._has_merge = cachetools.cached(
-            cachetools.TTLCache(16, _POLL_SECONDS), lock=threading.Lock()
+            cachetools.TTLCache(16, _POLL_SECONDS), condition=threading.Condition()
         )(self._find_merge)
 
     @property
@@ -153,12 +153,15 @@ class LeaderClient(LocalCommitter):
 
     def poll_leadership(self) -> bool:
         """Return whether this receiver leads. The call also shows that this process is alive."""
-        own_index, request = self._peers.own_index, GetLeaderStatus(telemetry.read_totals())
+        self._update_leader(GetLeaderStatus(telemetry.read_totals()))
+        return self._leader_index == self._peers.own_index
+
+    def _update_leader(self, request: GetLeaderStatus) -> None:
         try:
-            self._leader_index = self._peers.call(own_index, request, _POLL_SECONDS).leader_index
+            status = self._peers.call(self._peers.own_index, request, _POLL_SECONDS)
+            self._leader_index = status.leader_index
         except UnreachableError:
             self._leader_index = None
-        return self._leader_index == own_index
 
     def claim_merge(self, request: MergeRequest) -> Claim | None:
         if self._leader_index is not None:
@@ -176,3 +179,11 @@ class LeaderClient(LocalCommitter):
                 message = CommitCompaction(result)
                 return self._peers.call(self._leader_index, message, _MAX_OPERATION_SECONDS)
         return super().commit_compaction(result)
+
+
+class MergeClient(LeaderClient):
+    """A merge process's view. It must not make a hung maintenance process appear alive."""
+
+    def claim_merge(self, request: MergeRequest) -> Claim | None:
+        self._update_leader(GetLeaderStatus())
+        return super().claim_merge(request)

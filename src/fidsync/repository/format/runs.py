@@ -162,6 +162,7 @@ class RunWriter:
             column_encoding=encodings,
             write_statistics=table.key_columns[:1],  # For other Parquet readers.
             store_schema=False,
+            write_batch_size=ROW_GROUP_ROWS,
         )
 
     @property

@@ -21,14 +21,19 @@ from fidsync.repository.commits.publication import MERGED_RUN_INFIX
 from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.fid_ranges import format_range_tag
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
-from fidsync.repository.format.runs import Run, RunWriter
+from fidsync.repository.format.runs import Bounds, Run, RunWriter
 from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance.claims import ClaimKey, cancel_claims, list_claims, renew_claim
 from fidsync.repository.maintenance.coalesce import Coalescer
 from fidsync.repository.maintenance.duplicates import remove_duplicates
-from fidsync.repository.maintenance.levels import Merge, ReclaimGoal
+from fidsync.repository.maintenance.key_density import (
+    MAX_OUTPUT_SIZE,
+    MIN_OUTPUT_SIZE,
+    choose_split_fids,
+)
+from fidsync.repository.maintenance.levels import Merge, MergeScope, ReclaimGoal
 from fidsync.repository.maintenance.versions import VersionFilter
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -51,7 +56,7 @@ class MergeRequest(msgspec.Struct, frozen=True, kw_only=True):
     """Asks for the most urgent merge."""
 
     node_index: int | None = None
-    level_0_only: bool = False
+    scope: MergeScope = MergeScope.ALL
     repack_run_keys: frozenset[str] = frozenset()
     deletion_run_keys: tuple[str, ...] = ()
     # A `prune_clock_ns` and `prune_point_id` up to which to reclaim without a rate limit.
@@ -68,7 +73,10 @@ class MergeRequest(msgspec.Struct, frozen=True, kw_only=True):
             self.deletion_run_keys,
             manifest.retention.keep_all_seconds if manifest.retention else 0,
         )
-        return levels.choose_merge(runs, claimed_keys, goal, level_0_only=self.level_0_only)
+        walk = manifest.position.walk if manifest.position else None
+        return levels.choose_merge(
+            runs, claimed_keys, goal, self.scope, is_initial_sync=bool(walk and walk.is_initial)
+        )
 
 
 class Claim(msgspec.Struct, frozen=True):
@@ -129,11 +137,8 @@ class CompactionJob:
         self._other_runs = [run for run in self.base_runs if run.object_key not in self.input_keys]
         self._filter = VersionFilter(self._table, self._epoch, base, self._other_runs)
         self._coalescer = Coalescer(repository.store, base, self._filter)
-        first_run = merge.inputs[0]
-        self._may_split = len(merge.inputs) > 1 or any(
-            first_run.first_fid < fid <= first_run.last_fid for fid in merge.split_fids
-        )
-        self._has_changes = self._may_split or first_run.needs_lookup_blocks
+        self._may_split = len(merge.inputs) > 1
+        self._has_changes = self._may_split or merge.inputs[0].needs_lookup_blocks
         self._is_claimed = True
         self._repacked_bytes = 0
 
@@ -178,7 +183,7 @@ class CompactionJob:
         result = CompactionResult(
             compaction_id=self._id,
             input_keys=self.input_keys,
-            outputs=list(map(self._assign_level, outputs)),
+            outputs=self._assign_levels(outputs),
             repacked_bytes=self._repacked_bytes,
             unmatched_delete_count=self._filter.unmatched_delete_count,
         )
@@ -246,9 +251,10 @@ class CompactionJob:
 
     def _read_other_resets(self, rows: pl.DataFrame) -> pl.DataFrame:
         start, end = (rows["fid"][0],), (rows["fid"][-1], 1)
+        min_point_id = min(run.min_point_id for run in self.merge.inputs)
         batches = self._repository.scanner.scan_versions(
             self._table,
-            [run for run in self._other_runs if run.level < self.merge.output_level],
+            [run for run in self._other_runs if run.max_point_id > min_point_id],
             lambda bounds: bounds.overlaps_range(start, end),
             lambda versions: self._table.slice_range(versions, start, end).filter("resets_file"),
         )
@@ -263,24 +269,38 @@ class CompactionJob:
         versions = self._view.list_versions(self._table, (fid, *(0 for _ in other_values)))
         return versions.filter("resets_file")["point_id"].to_list()
 
+    def _choose_split_fids(self) -> list[int]:
+        scanner = self._repository.scanner
+        reads = (functools.partial(scanner.open_run, run) for run in self.merge.inputs)
+        groups, sizes = list[Bounds](), list[float]()
+        for reader in self._repository.store.call_concurrently(*reads):
+            run_size = _measure_run(reader.run.row_count, reader.run.size)
+            groups += reader.groups
+            sizes += [run_size * group.row_count / reader.run.row_count for group in reader.groups]
+        return choose_split_fids(groups, sizes)
+
     def _write_runs(self, batches: Iterator[pl.DataFrame]) -> Iterator[Run]:
-        writer, writer_partition = RunWriter(self._table), 0
-        split_fids = np.array(self.merge.split_fids, np.uint64)
+        required_fids = self.merge.split_fids
+        split_fids = {*required_fids, *self._choose_split_fids()} if self._may_split else ()
+        bounds = np.array(sorted(split_fids), np.uint64)
+        writer, writer_range_index = RunWriter(self._table), 0
         for rows in batches:
-            indexes = rows.to_series(0).to_numpy().searchsorted(split_fids).tolist()
-            for partition, (start, end) in enumerate(itertools.pairwise([0, *indexes, len(rows)])):
+            indexes = rows.to_series(0).to_numpy().searchsorted(bounds).tolist()
+            for range_index, (start, end) in enumerate(
+                itertools.pairwise([0, *indexes, len(rows)])
+            ):
                 if start == end:
                     continue
-                is_full = writer.row_count >= levels.RUN_ROWS or writer.size >= levels.RUN_BYTES
-                if (
-                    self._may_split
-                    and writer.row_count
-                    and (is_full or partition > writer_partition)
-                ):
+                passed_fids = bounds[writer_range_index:range_index].tolist()
+                # The sizes of the inputs include the rows that the merge drops.
+                min_size = MIN_OUTPUT_SIZE / 2 if passed_fids else MAX_OUTPUT_SIZE + MIN_OUTPUT_SIZE
+                is_full = _measure_run(writer.row_count, writer.size) >= min_size
+                is_full |= any(fid in required_fids for fid in passed_fids)
+                if self._may_split and writer.row_count and is_full:
                     yield self._store_run(writer)
                     writer = RunWriter(self._table)
                 writer.write_rows(rows[start:end])
-                writer_partition = partition
+                writer_range_index = range_index
         if not self._has_changes:
             yield self.merge.inputs[0]
         elif writer.row_count:
@@ -296,19 +316,23 @@ class CompactionJob:
     def _renew_claim(self) -> None:
         self._is_claimed = renew_claim(self._repository, self._claim_key)
 
-    def _assign_level(self, output: Run) -> Run:
-        level, clocks_ns = self.merge.output_level, [self._base.clock_ns]
-        lower_runs = (run for run in self._other_runs if run.level > level)
-        if levels.find_overlapping(lower_runs, [output]):
-            # Frequent merges into this level must not postpone the descent of its tombstones.
-            clocks_ns += [run.clock_ns for run in self.merge.inputs if run.level == level]
-        return replace(
-            output,
-            epoch=self._epoch,
-            level=level,
-            clock_ns=min(clocks_ns),
-            is_deduplicated=self._table is CHUNKS and level >= levels.FIRST_SORTED_LEVEL,
-        )
+    def _assign_levels(self, outputs: list[Run]) -> list[Run]:
+        output_levels = levels.choose_output_levels(self.merge, outputs, self._other_runs)
+        return [
+            replace(
+                output,
+                epoch=self._epoch,
+                level=level,
+                clock_ns=self._base.clock_ns,
+                is_deduplicated=self._table is CHUNKS and level >= levels.FIRST_SORTED_LEVEL,
+            )
+            for output, level in zip(outputs, output_levels, strict=True)
+        ]
+
+
+def _measure_run(row_count: int, size: int) -> float:
+    """Return the size in full runs."""
+    return max(row_count / levels.RUN_ROWS, size / levels.RUN_BYTES)
 
 
 def _add_claim(

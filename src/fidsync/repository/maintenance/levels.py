@@ -1,35 +1,37 @@
-"""The compaction policy: which runs to merge next. No I/O.
+"""The compaction policy: which runs to merge next, and the level of each output. No I/O.
 
-Level 0 holds the runs of published windows, and level 1 the merged runs of consecutive windows.
-Runs in both overlap freely. From level 2 on, a key is in at most one run per level, and each level
-has a capacity; a compaction moves one key range down by one level. The versions of a key usually
-get older from level to level. A backfill job adds old rows above newer ones, so only efficiency
-depends on that order: rows that hide each other meet when the upper one descends.
+Level 0 holds the runs of published windows, and level 1 the small merged runs of consecutive
+windows. From level 2 on, the level of a run follows from its density: its share of the table's rows
+in its key range. Once `LEVEL_RATIO` runs of a level overlap at a key, they are merged with each
+other, and never with the denser runs below. A row is therefore rewritten about once per level, and
+merges of different key ranges share no run. See journal/decisions/tiered-compaction.md.
 
-A large table is divided into key ranges, at whose bounds all outputs are split. Merges of
-different ranges then share no run, so several receivers can work on one table.
+Only efficiency depends on levels. Rows that hide each other meet at the latest when the deeper run
+is rewritten to free space, together with all runs above it.
 """
 
 import bisect
 import dataclasses
+import enum
+import functools
 import itertools
+import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 
 from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.maintenance.key_density import estimate_layer_rows
 
 RUN_ROWS = 1 << 20
 RUN_BYTES = 64 << 20
 FIRST_SORTED_LEVEL = 2
-FIRST_SORTED_LEVEL_RUNS = 8  # Its capacity, in full runs.
-# Between the capacities of consecutive levels; see journal/decisions/compaction.md.
-LEVEL_RATIO = 4
-FANOUT = 8  # Windows per merge in level 0, and runs in level 1.
-MAX_OVERLAPPING_INPUTS = 256  # A merge holds one row group of each in memory.
+LEVEL_RATIO = 4  # Between the densities of consecutive levels.
+FANOUT = 8  # Windows per merge in level 0.
+INITIAL_SYNC_OVERLAP_COUNT = 6  # It looks up few files, so it merges later than at `LEVEL_RATIO`.
+MAX_OVERLAPPING_INPUTS = 128  # A merge holds one row group of each in memory.
+MAX_MERGED_RUNS = 16  # In full runs. A merge of level 0 takes half as many.
 _MAX_LEVEL_0_ROWS = 400_000  # Each process that serves lookups keeps its small runs decoded.
-MAX_PARTITION_COUNT = 8
-RUNS_PER_PARTITION = 8  # At least, in the sorted levels.
 
 # After points are pruned, the runs of a table are rewritten at about this rate to free their rows.
 RECLAIM_ROWS_PER_SECOND = 50_000
@@ -38,11 +40,19 @@ MIN_RECLAIM_INTERVAL_SECONDS = 3.0
 MIN_RECLAIMED_FRACTION = 1 / 8
 
 
+class MergeScope(enum.IntEnum):
+    """The merges that a thread takes. Each includes the previous ones."""
+
+    WINDOWS = 0  # Of level 0.
+    OVERLAPS = 1  # Those that make lookups cheaper.
+    ALL = 2  # Those that free space.
+
+
 @dataclasses.dataclass(frozen=True)
 class Merge:
     inputs: list[Run]  # Of one table and epoch.
-    output_level: int
-    split_fids: Sequence[int] = ()  # Sorted. Each starts a new output run.
+    output_level: int  # The least. See `choose_output_levels`.
+    split_fids: Sequence[int] = ()  # Sorted. Each starts a new output run, whatever its size.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,27 +68,51 @@ class ReclaimGoal:
 
 
 def choose_merge(
-    runs: Iterable[Run], claimed_keys: Set[str], goal: ReclaimGoal, *, level_0_only: bool = False
+    runs: Iterable[Run],
+    claimed_keys: Set[str],
+    goal: ReclaimGoal,
+    scope: MergeScope = MergeScope.ALL,
+    *,
+    is_initial_sync: bool = False,
 ) -> Merge | None:
     """Return the most urgent merge that uses no claimed run."""
     tables: dict[tuple[int, str], list[Run]] = defaultdict(list)
     for run in runs:
         tables[run.epoch, run.table].append(run)
-    runs_by_key = {run.object_key: run for run in itertools.chain(*tables.values())}
     trees = [_Tree(table_runs, claimed_keys, goal) for table_runs in tables.values()]
-    trees.sort(key=lambda tree: len(tree.unsorted_runs), reverse=True)
-    steps: list[Callable[[_Tree], Iterator[Merge]]] = [_Tree.merge_windows]
-    if not level_0_only:
-        for key in goal.deletion_run_keys:
-            due = runs_by_key.get(key)
-            if due and due.level >= FIRST_SORTED_LEVEL and key not in claimed_keys:
-                return Merge([due], due.level)
-        steps += [_Tree.drain_full_levels, _Tree.flush_unsorted_runs, _Tree.reclaim_sorted_runs]
-    for step, tree in itertools.product(steps, trees):
-        for merge in step(tree):
-            if claimed_keys.isdisjoint(run.object_key for run in merge.inputs):
-                return merge
-    return None
+    trees.sort(key=lambda tree: len(tree.recent_runs), reverse=True)
+
+    def generate_merges() -> Iterator[Merge]:
+        for tree in trees:
+            yield from tree.merge_windows()
+        if scope >= MergeScope.ALL and goal.deletion_run_keys:
+            runs_by_key = {run.object_key: run for run in itertools.chain(*tables.values())}
+            for run in filter(None, map(runs_by_key.get, goal.deletion_run_keys)):
+                if run.level >= FIRST_SORTED_LEVEL and run.object_key not in claimed_keys:
+                    yield Merge([run], run.level)
+        if scope >= MergeScope.OVERLAPS:
+            for tree in trees:
+                yield from tree.merge_level_1()
+            min_count = INITIAL_SYNC_OVERLAP_COUNT if is_initial_sync else LEVEL_RATIO
+            overlaps = [(runs, tree) for tree in trees for runs in tree.find_overlaps(min_count)]
+            for runs, tree in sorted(overlaps, key=lambda item: -len(item[0])):
+                yield tree.merge_overlapping(runs)
+        if scope >= MergeScope.ALL:
+            for tree in trees:
+                yield from tree.reclaim_runs()
+
+    return next(generate_merges(), None)
+
+
+def choose_output_levels(merge: Merge, outputs: list[Run], other_runs: list[Run]) -> list[int]:
+    """`other_runs` are the runs of the table that are no inputs of `merge`."""
+    if not outputs or (merge.output_level < FIRST_SORTED_LEVEL and _count_rows(outputs) < RUN_ROWS):
+        return [merge.output_level] * len(outputs)
+    layer_sizes = estimate_layer_rows([*outputs, *other_runs])[: len(outputs)] / RUN_ROWS
+    return [
+        max(FIRST_SORTED_LEVEL + max(int(math.log(size, LEVEL_RATIO)), 0), merge.output_level)
+        for size in layer_sizes
+    ]
 
 
 def may_have_duplicates(run: Run) -> bool:
@@ -97,134 +131,156 @@ def find_overlapping(runs: Iterable[Run], sources: list[Run]) -> list[Run]:
     ]
 
 
-def choose_split_fids(sorted_runs: list[Run]) -> list[int]:
-    """Return FIDs that divide the runs into ranges of similar size.
-
-    Each is the number with the most trailing zero bits near its quantile. It therefore rarely
-    changes as the table grows, and all receivers agree on it without storing it.
-    """
-    fids = sorted(run.first_fid for run in sorted_runs if not _is_small(run))
-    count = min(1 << (len(fids) // (2 * RUNS_PER_PARTITION)).bit_length(), MAX_PARTITION_COUNT)
-    split_fids = set()
-    for index in range(1, count):
-        low, high = (fids[len(fids) * (3 * index + side) // (3 * count)] for side in (-1, 1))
-        zero_bit_count = max((low ^ high).bit_length() - 1, 0)
-        split_fids.add(high >> zero_bit_count << zero_bit_count)
-    return sorted(split_fids)
-
-
 class _Tree:
-    """The runs of one table and epoch. Each public method yields candidates, the best first."""
+    """The runs of one table and epoch. The methods that yield merges yield the best first."""
 
     def __init__(self, runs: list[Run], claimed_keys: Set[str], goal: ReclaimGoal) -> None:
-        self._claimed_keys = claimed_keys
-        self._goal = goal
-        interval = max(
-            _count_rows(runs) / RECLAIM_ROWS_PER_SECOND,
-            goal.keep_all_seconds * MIN_RECLAIMED_FRACTION,
-            MIN_RECLAIM_INTERVAL_SECONDS,
-        )
-        self._reclaim_interval_ns = interval * 1e9
-        self._sorted_runs = [run for run in runs if run.level >= FIRST_SORTED_LEVEL]
-        self._sorted_runs.sort(key=lambda run: (run.level, run.clock_ns))
-        by_level = itertools.groupby(self._sorted_runs, lambda run: run.level)
-        self._levels = {level: list(level_runs) for level, level_runs in by_level}
-        self.unsorted_runs = [run for run in runs if run.level < FIRST_SORTED_LEVEL]
-        self.unsorted_runs.sort(
+        self._runs, self._claimed_keys, self._goal = runs, claimed_keys, goal
+        self.recent_runs = [run for run in runs if run.level < FIRST_SORTED_LEVEL]
+        self.recent_runs.sort(
             key=lambda run: (run.min_point_id, run.max_point_id, run.first_row_key)
         )
-        self._split_fids = choose_split_fids(self._sorted_runs)
+
+    @functools.cached_property
+    def _levels(self) -> dict[int, list[Run]]:
+        """The unclaimed runs of each level, in the order of their first keys."""
+        runs_by_level = defaultdict(list)
+        for run in sorted(filter(self._is_unclaimed, self._runs), key=lambda r: r.first_row_key):
+            runs_by_level[run.level].append(run)
+        return runs_by_level
 
     def merge_windows(self) -> Iterator[Merge]:
         for is_eligible, group in itertools.groupby(
-            self.unsorted_runs, lambda run: run.level == 0 and self._is_unclaimed(run)
+            self.recent_runs, lambda run: run.level == 0 and self._is_unclaimed(run)
         ):
             runs = list(group)
             # The batches of a backfill job share a point ID.
             commit_count = len({(run.min_point_id, run.clock_ns) for run in runs})
-            is_full = commit_count >= FANOUT or len(runs) >= MAX_OVERLAPPING_INPUTS // 2
-            is_full |= commit_count > 1 and _count_rows(runs) >= _MAX_LEVEL_0_ROWS
-            if is_eligible and (is_full or (self._split_fids and any(map(self._is_due, runs)))):
-                yield Merge(_limit_inputs(runs), 1, self._split_fids)
+            is_full = commit_count >= FANOUT or len(runs) >= MAX_OVERLAPPING_INPUTS
+            is_full |= _count_rows(runs) >= (_MAX_LEVEL_0_ROWS if commit_count > 1 else RUN_ROWS)
+            if is_eligible and is_full:
+                yield Merge(_limit_inputs(runs, MAX_MERGED_RUNS // 2), 1)
 
-    def drain_full_levels(self) -> Iterator[Merge]:
-        for level, runs in reversed(self._levels.items()):
-            if _count_rows(filter(self._is_unclaimed, runs)) > _get_capacity(level):
-                oldest = itertools.islice(filter(self._is_unclaimed, runs), 2 * FANOUT)
-                merges = [self._merge_into([run], level + 1) for run in oldest]
-                # Prefer the range that rewrites the fewest rows per row moved.
-                merges.sort(key=lambda merge: _count_rows(merge.inputs) / merge.inputs[0].row_count)
-                yield from merges
+    def merge_level_1(self) -> Iterator[Merge]:
+        """A lookup searches these runs in turn, whether they overlap or not."""
+        runs = [run for run in self.recent_runs if run.level == 1 and self._is_unclaimed(run)]
+        if len(runs) >= min(FANOUT, LEVEL_RATIO):
+            yield Merge(self._add_small_predecessor(_limit_inputs(runs)), FIRST_SORTED_LEVEL)
 
-    def flush_unsorted_runs(self) -> Iterator[Merge]:
-        level = FIRST_SORTED_LEVEL
-        if _count_rows(self._levels.get(level, [])) > 2 * _get_capacity(level):
-            return
-        partitions: dict[int, list[Run]] = defaultdict(list)
-        for run in self.unsorted_runs:
-            if run.level or not self._split_fids:  # Runs of level 0 are split first.
-                partitions[self._find_partition(run)].append(run)
-        for runs in partitions.values():
-            if sum(run.level == 1 for run in runs) >= FANOUT or any(map(self._is_due, runs)):
-                oldest = list(itertools.takewhile(self._is_unclaimed, runs))
-                if oldest:
-                    yield self._merge_into(_limit_inputs(oldest), level)
+    def find_overlaps(self, min_count: int) -> Iterator[list[Run]]:
+        """Yield for each level the most runs that enclose one key, if there are `min_count`."""
+        for level, runs in self._levels.items():
+            if level >= FIRST_SORTED_LEVEL and len(runs) >= min_count:
+                last_keys = sorted(run.last_row_key for run in runs)
+                counts = [
+                    count - bisect.bisect_left(last_keys, run.first_row_key)
+                    for count, run in enumerate(runs, 1)
+                ]
+                if (count := max(counts)) >= min_count:
+                    key = runs[counts.index(count)].first_row_key
+                    yield [run for run in runs if run.first_row_key <= key <= run.last_row_key]
 
-    def reclaim_sorted_runs(self) -> Iterator[Merge]:
-        for run in filter(self._is_due, filter(self._is_unclaimed, self._sorted_runs)):
-            yield self._merge_into([run], run.level + self._has_runs_below(run))
+    def merge_overlapping(self, runs: list[Run]) -> Merge:
+        """Add the enclosed runs of their level, so that all outputs are about equally dense."""
+        keys = {run.object_key for run in runs}
+        start, end = runs[0].first_fid, max(run.last_fid for run in runs)
+        enclosed_runs = [
+            run
+            for run in self._levels[runs[0].level]
+            if start <= (run.first_fid + run.last_fid) // 2 <= end and run.object_key not in keys
+        ]
+        return Merge(_limit_inputs(runs + enclosed_runs), FIRST_SORTED_LEVEL)
 
-    def _merge_into(self, sources: list[Run], level: int) -> Merge:
-        source_keys = {run.object_key for run in sources}
-        targets = [run for run in self._levels.get(level, []) if run.object_key not in source_keys]
-        inputs = sources + find_overlapping(targets, sources)
-        # Absorbing a small predecessor bounds the run count when keys only grow, or ranges shrink.
-        first_run = min(inputs, key=lambda run: run.first_row_key)
-        predecessors = [run for run in targets if run.last_row_key < first_run.first_row_key]
-        neighbor = max(predecessors, key=lambda run: run.last_row_key, default=None)
-        if (
-            neighbor
-            and self._is_unclaimed(neighbor)
-            and _is_small(neighbor)
-            and self._find_partition(neighbor) == self._find_partition(first_run)
-        ):
-            inputs.append(neighbor)
-        return Merge(inputs, level, self._split_fids)
+    def reclaim_runs(self) -> Iterator[Merge]:
+        """Merge due runs with those that overlap them in their level and above it."""
+        upper_runs: list[Run] = []
+        for level, runs in sorted(self._levels.items()):
+            # The rows of later points cannot make a row unneeded.
+            upper_runs += [run for run in runs if run.min_point_id <= self._goal.prune_point_id]
+            flags = self._match_due_runs(runs, upper_runs)
+            if True in flags:
+                start = flags.index(True)
+                end = [*flags, False].index(False, start)
+                yield self._merge_due_runs(runs[start:end], upper_runs)
+            if level == 0:  # Lookups would suffer if its runs waited for a long merge.
+                upper_runs.clear()
 
-    def _find_partition(self, run: Run) -> int:
-        return bisect.bisect_right(self._split_fids, run.first_fid)
-
-    def _is_due(self, run: Run) -> bool:
+    def _match_due_runs(self, runs: list[Run], upper_runs: list[Run]) -> list[bool]:
         goal = self._goal
-        if run.object_key in goal.repack_run_keys or run.object_key in goal.deletion_run_keys:
-            return True
-        if may_have_duplicates(run):
-            return True
-        if goal.clock_ns is not None and goal.clock_ns - run.clock_ns < self._reclaim_interval_ns:
-            return False
-        # Its own rows may be unneeded, or may hide unneeded rows in lower levels.
-        return run.clock_ns < goal.prune_clock_ns or (
-            run.min_point_id <= goal.prune_point_id and self._has_runs_below(run)
+        interval_seconds = max(
+            _count_rows(self._runs) / RECLAIM_ROWS_PER_SECOND,
+            goal.keep_all_seconds * MIN_RECLAIMED_FRACTION,
+            MIN_RECLAIM_INTERVAL_SECONDS,
         )
+        max_clock_ns = math.inf if goal.clock_ns is None else goal.clock_ns - interval_seconds * 1e9
+        first_keys = sorted(run.first_row_key for run in upper_runs)
+        last_keys = sorted(run.last_row_key for run in upper_runs)
 
-    def _has_runs_below(self, run: Run) -> bool:
-        return run.level < FIRST_SORTED_LEVEL or any(
-            level > run.level and find_overlapping(runs, [run])
-            for level, runs in self._levels.items()
+        def may_free_rows(run: Run) -> bool:
+            if run.clock_ns < goal.prune_clock_ns:
+                return True
+            if run.min_point_id > goal.prune_point_id:
+                return False
+            overlap_count = bisect.bisect_right(first_keys, run.last_row_key)
+            overlap_count -= bisect.bisect_left(last_keys, run.first_row_key)  # Includes `run`.
+            return overlap_count > 1 or run.level < FIRST_SORTED_LEVEL  # Those move no file data.
+
+        return [
+            self._is_requested(run) or (run.clock_ns <= max_clock_ns and may_free_rows(run))
+            for run in runs
+        ]
+
+    def _merge_due_runs(self, due_runs: list[Run], upper_runs: list[Run]) -> Merge:
+        """`due_runs` are consecutive in one level. The first is always an input."""
+        first_run = due_runs[0]
+        if first_run.level >= FIRST_SORTED_LEVEL and self._is_requested(first_run):
+            return Merge([first_run], first_run.level)
+        others = (run for run in upper_runs if run is not first_run)
+        # Several runs share the cost of wider ones. One alone is not stored again if unchanged.
+        is_alone = not _is_small(first_run) and not find_overlapping(others, [first_run])
+        sources = [first_run] if is_alone else _limit_inputs(due_runs, MAX_MERGED_RUNS // 2)
+        keys = {run.object_key for run in sources}
+        others = (run for run in upper_runs if run.object_key not in keys)
+        inputs = _limit_inputs(sources + find_overlapping(others, sources))
+        # The sparse rest of a wider run must not extend a dense output over other deep runs.
+        keys = {run.object_key for run in inputs}
+        start, end = first_run.first_fid, max(run.last_fid for run in sources)
+        neighbors = [
+            run
+            for run in self._runs
+            if run.level >= max(first_run.level, FIRST_SORTED_LEVEL) and run.object_key not in keys
+        ]
+        starts = [run.last_fid + 1 for run in neighbors if run.last_fid < start]
+        ends = [run.first_fid for run in neighbors if run.first_fid > end]
+        split_fids = [*sorted(starts)[-1:], *sorted(ends)[:1]] if inputs != sources else []
+        if first_run.level < FIRST_SORTED_LEVEL:
+            inputs, split_fids = self._add_small_predecessor(inputs), []
+        return Merge(inputs, FIRST_SORTED_LEVEL, split_fids)
+
+    def _add_small_predecessor(self, inputs: list[Run]) -> list[Run]:
+        """This bounds the run count when keys only grow."""
+        first_row_key = min(run.first_row_key for run in inputs)
+        predecessors = (
+            run
+            for run in self._runs
+            if run.level >= FIRST_SORTED_LEVEL and run.last_row_key < first_row_key
         )
+        run = max(predecessors, key=lambda run: run.last_row_key, default=None)
+        return [*inputs, run] if run and self._is_unclaimed(run) and _is_small(run) else inputs
+
+    def _is_requested(self, run: Run) -> bool:
+        goal, key = self._goal, run.object_key
+        is_listed = key in goal.repack_run_keys or key in goal.deletion_run_keys
+        return is_listed or may_have_duplicates(run)
 
     def _is_unclaimed(self, run: Run) -> bool:
         return run.object_key not in self._claimed_keys
 
 
-def _limit_inputs(runs: list[Run]) -> list[Run]:
-    """Return the longest prefix that one merge may take, and at least one run."""
+def _limit_inputs(runs: list[Run], full_run_count: int = MAX_MERGED_RUNS) -> list[Run]:
+    """Return the longest prefix with the rows of `full_run_count` runs, and at least two runs."""
     row_counts = itertools.accumulate(run.row_count for run in runs[:MAX_OVERLAPPING_INPUTS])
-    return runs[: max(sum(count <= _get_capacity(FIRST_SORTED_LEVEL) for count in row_counts), 1)]
-
-
-def _get_capacity(level: int) -> int:
-    return int(FIRST_SORTED_LEVEL_RUNS * RUN_ROWS * LEVEL_RATIO ** (level - FIRST_SORTED_LEVEL))
+    return runs[: max(sum(count <= full_run_count * RUN_ROWS for count in row_counts), 2)]
 
 
 def _is_small(run: Run) -> bool:

@@ -143,7 +143,7 @@ def _is_compaction_behind(runs: list[Run]) -> bool:
     count = sum(
         run.level < levels.FIRST_SORTED_LEVEL and run.row_count >= levels.RUN_ROWS for run in runs
     )
-    return count > (levels.MAX_PARTITION_COUNT + 1) * levels.FANOUT
+    return count > levels.MAX_MERGED_RUNS * levels.LEVEL_RATIO
 
 
 def _convert_range(repository: Repository, base: Manifest) -> tuple[list[Run], Key | None]:

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import functools
 import logging
+import threading
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Set
 
@@ -55,6 +56,7 @@ class Repacker:
         self._store = store
         self._damaged_pack_keys: set[str] = set()
         self._moves: pl.DataFrame | None = None
+        self._lock = threading.Lock()  # Concurrent merges add to `_moves`.
 
     def update_goal(self, ledger: Ledger) -> None:
         """Select the sparsest packs, unless runs of the previous goal remain."""
@@ -77,8 +79,8 @@ class Repacker:
 
         `base_runs` are the `chunks` runs of the manifest that opened the compaction.
         """
-        if self._moves is not None:
-            moves = self._moves.join(rows, on=_CHUNK_ID_COLUMNS, how="semi")
+        if (moves := self._moves) is not None:
+            moves = moves.join(rows, on=_CHUNK_ID_COLUMNS, how="semi")
             rows = _apply_moves(rows, [self._select_usable_moves(moves, base_runs, compaction_id)])
         pack_keys = rows["pack_key"]
         is_selected = pack_keys.is_in(self.goal.pack_keys)
@@ -90,10 +92,11 @@ class Repacker:
             self._store, rows.filter(is_selected), self._read_chunks, compaction_id
         )
         if frames:
-            moves = pl.concat(frames if self._moves is None else [self._moves, *frames])
-            moves = moves.filter(pl.col("length") >= MIN_REMEMBERED_CHUNK_BYTES)
-            moves = moves.unique(_CHUNK_ID_COLUMNS, keep="last", maintain_order=True)
-            self._moves = moves.tail(MAX_REMEMBERED_MOVES) if moves.height else None
+            with self._lock:
+                moves = pl.concat(frames if self._moves is None else [self._moves, *frames])
+                moves = moves.filter(pl.col("length") >= MIN_REMEMBERED_CHUNK_BYTES)
+                moves = moves.unique(_CHUNK_ID_COLUMNS, keep="last", maintain_order=True)
+                self._moves = moves.tail(MAX_REMEMBERED_MOVES) if moves.height else None
         return _apply_moves(rows, frames), written_bytes
 
     def discard_runs(self, run_keys: Set[str]) -> None:

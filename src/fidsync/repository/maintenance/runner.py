@@ -43,9 +43,7 @@ from fidsync.repository.maintenance.compaction import (
 from fidsync.repository.maintenance.deletions import DeletedFiles
 from fidsync.repository.maintenance.entry_count import correct_entry_count
 from fidsync.repository.maintenance.ledger import LedgerInvalidError
-from fidsync.repository.maintenance.levels import (
-    FIRST_SORTED_LEVEL,
-)
+from fidsync.repository.maintenance.levels import FIRST_SORTED_LEVEL, MergeScope
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
 from fidsync.repository.maintenance.scrub import Scrub
@@ -68,12 +66,13 @@ MAX_RETRY_INTERVALS = 60  # as is the longest delay of a task that keeps failing
 FULL_DISK_INTERVALS = 30  # and the time for which a full disk stops the moving of data.
 MAX_DELETION_RUN_COUNT = 256
 MAX_DETECTOR_FAILURES = 10  # Consecutive ones, after which retention stops waiting for it.
+_MERGE_THREAD_COUNT = 2  # One computes while the other waits for the store.
 
 logger = logging.getLogger(__name__)
 
 
 class Maintenance:
-    """The tasks of one process. `node_index` is None for a command."""
+    """The tasks of one process. `node_index` is None for a command or a merge process."""
 
     def __init__(
         self,
@@ -101,7 +100,9 @@ class Maintenance:
         self._start_sequence = repository.chain.last_read_sequence
         self._damaged_inputs: tuple[Set[str], FidsyncError] | None = None
 
-    def compact_once(self, *, level_0_only: bool = False, pruned: Manifest | None = None) -> bool:
+    def compact_once(
+        self, scope: MergeScope = MergeScope.ALL, *, pruned: Manifest | None = None
+    ) -> bool:
         """Run the most urgent compaction. Return False if none is needed.
 
         The points that were pruned up to the manifest `pruned` are reclaimed without a rate limit.
@@ -110,7 +111,7 @@ class Maintenance:
         pruned = pruned or self._full_manifest
         request = MergeRequest(
             node_index=self._node_index,
-            level_0_only=level_0_only,
+            scope=scope,
             repack_run_keys=self._repacker.goal.run_keys,
             deletion_run_keys=self._deletion_run_keys,
             prune_position=(pruned.prune_clock_ns, pruned.prune_point_id) if pruned else None,
@@ -356,7 +357,7 @@ def run_maintenance(
 
     scrub = Scrub(repository, node_count, stop, (scrub_settings or ScrubConfig()).period_seconds)
     repeated_steps: dict[str, Callable[[], bool]] = {
-        "level 0 compaction": functools.partial(maintenance.compact_once, level_0_only=True),
+        "level 0 compaction": functools.partial(maintenance.compact_once, MergeScope.WINDOWS),
         "compaction": maintenance.compact_once,
         "parent index": functools.partial(extend_parent_index, repository, node_index),
     }
@@ -381,6 +382,37 @@ def run_maintenance(
         is_leader = poll_leadership()
         if stop.wait(POLL_INTERVAL_SECONDS):
             break
+    for thread in threads:
+        thread.join()
+
+
+def run_merges(
+    repository: Repository,
+    stop: threading.Event,
+    report_error: Callable[[str | None], None],
+    committer: LocalCommitter,
+) -> None:
+    """Run only the merges that make lookups cheaper, until `stop` is set. For further processes."""
+    maintenance, errors = Maintenance(repository, None, stop, committer), ErrorSet(report_error)
+
+    def merge_runs(name: str) -> None:
+        while not stop.is_set() and maintenance.compact_once(MergeScope.OVERLAPS):
+            errors.set_error(name, None)
+        errors.set_error(name, None)
+
+    interval_seconds = _MERGE_THREAD_COUNT * POLL_INTERVAL_SECONDS
+    threads = [
+        start_loop(
+            name := f"merge thread {index}",
+            functools.partial(merge_runs, name),
+            interval_seconds,
+            stop=stop,
+            initial_delay_seconds=(index + 1) * POLL_INTERVAL_SECONDS,
+            max_delay_seconds=MAX_RETRY_INTERVALS * POLL_INTERVAL_SECONDS,
+            report_error=functools.partial(errors.set_error, name),
+        )
+        for index in range(_MERGE_THREAD_COUNT)
+    ]
     for thread in threads:
         thread.join()
 

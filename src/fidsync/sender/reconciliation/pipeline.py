@@ -25,9 +25,10 @@ from fidsync.rpc.protocol import Request
 from fidsync.sender.reconciliation.share import WalkShare
 from fidsync.sender.window.steps import InodeHints, Metadata, WindowSteps
 
-# An inode task calls every storage server, and a large one amortizes that. A task has only a few
+# An inode task calls many storage servers, and a large one amortizes that. A task has only a few
 # seconds for the data of small files, so it is that large only if they are tiny.
 _INODES_PER_TASK = (2048, 25_000, 100_000)
+_MAX_TASKS_PER_RANGE = 8  # Each calls that share of the storage servers, but their runs overlap.
 _BYTES_PER_TASK = 32 << 20
 _DIRECTORIES_PER_TASK = (16, 4096)
 _WEIGHTS_PER_TASK = 250_000
@@ -89,6 +90,8 @@ class WalkPipeline:
         template = replace(hints.template, window=self._window, expects_new_files=expects_new_files)
         self._hints = hints._replace(template=template)
         self._inodes, self._directories = _FidQueue(), _FidQueue()
+        self._inode_parts = collections.deque[BitMap64]()  # Taken from `_inodes`; each gets a task.
+        self._max_part_count = min(_MAX_TASKS_PER_RANGE, steps.plan.task_slot_count)
         self._stack: list[BitMap64] = []
         self._known_fids = metadata.inodes.fids.copy()  # Compared, queued or in a task.
         self._known_directories = walk.pending_directories | metadata.listed_directories
@@ -156,18 +159,31 @@ class WalkPipeline:
         return ListTask(self._window, directories, BitMap64(), self._walk.is_initial)
 
     def _take_inode_task(self) -> InodeTask | None:
+        if not self._inode_parts:
+            self._inode_parts += self._take_inode_parts()
+        return self._hints.create_task(self._inode_parts.popleft()) if self._inode_parts else None
+
+    def _take_inode_parts(self) -> list[BitMap64]:
+        """Return the FIDs of the next tasks. Several can divide one range by server."""
         taken_count, queued_count = self._taken_inode_count, len(self._inodes)
         if not queued_count or (taken_count and self._share.is_overdrawn(taken_count)):
-            return None
+            return []
         process_count, task_size = self._steps.plan.task_slot_count, self._choose_task_size()
         idle_count = process_count - sum(self._running_counts[t] for t in (InodeTask, ListTask))
         if idle_count > 0:
             task_size = min(max(queued_count // idle_count, _INODES_PER_TASK[0]), task_size)
-        elif queued_count < task_size:
-            return None
-        fids = self._inodes.take_range(min(task_size, self._share.free_count - taken_count))
+        elif queued_count < task_size * self._max_part_count:
+            return []
+        free_count = self._share.free_count - taken_count
+        part_count = min(min(queued_count, free_count) // task_size, self._max_part_count)
+        fids = self._inodes.take_range(min(task_size * max(part_count, 1), free_count))
+        parts = self._hints.split_by_server(fids, part_count) if part_count > 1 else [fids]
+        if not parts:  # The source has too few servers, or calls them itself.
+            self._max_part_count = part_count // 2
+            self._inodes.fids |= fids
+            return self._take_inode_parts()
         self._taken_inode_count += len(fids)
-        return self._hints.create_task(fids)
+        return parts
 
     def _choose_task_size(self) -> int:
         _, usual_size, max_size = _INODES_PER_TASK
