@@ -2,8 +2,8 @@
 
 python -m experiments.compaction_levels --files 2000000000 [--leveled]
 
-An initial sync is followed by ordinary windows. `--leveled` selects the former policy. The results
-are in journal/decisions/tiered-compaction.md.
+An initial sync is followed by ordinary windows and a prune. `--leveled` selects the former policy.
+The results are in journal/decisions/tiered-compaction.md.
 """
 
 import heapq
@@ -56,6 +56,7 @@ class Table:
         self.runs, self.keys, self.jobs = {}, {}, []
         self.ids, self.counts = itertools.count(), Counter()
         self.time = self.point_id = 0
+        self.goal = NO_RECLAIM
         self.generator = np.random.default_rng(0)
 
     def create_run(self, keys, point_ids):
@@ -89,7 +90,7 @@ class Table:
 
     def choose_merge(self):
         claimed_keys = {run.object_key for _, _, job in self.jobs for run in job.inputs}
-        arguments = self.runs.values(), claimed_keys, NO_RECLAIM
+        arguments = self.runs.values(), claimed_keys, self.goal
         if self.is_leveled:
             return leveled_compaction.choose_merge(*arguments)
         return levels.choose_merge(*arguments, is_initial_sync=self.is_initial_sync)
@@ -107,7 +108,9 @@ class Table:
             for start in range(0, len(array), step)
         ]
         fids = choose_split_fids(groups, [group.row_count / levels.RUN_ROWS for group in groups])
-        return list(filter(len, np.split(keys, keys.searchsorted(fids))))
+        return list(
+            filter(len, np.split(keys, keys.searchsorted(sorted([*fids, *merge.split_fids]))))
+        )
 
     def finish_merge(self, merge):
         arrays = [self.keys.pop(self.runs.pop(run.object_key).object_key) for run in merge.inputs]
@@ -194,6 +197,11 @@ def run_experiment(
             table.publish_window([keys], interval_seconds)
             samples.append(table.measure_lookups(fids))
         table.print_state(f"{changes_per_second} changes/s", samples)
+    table.compact_until(np.inf)
+    table.counts = Counter(published=sum(run.row_count for run in table.runs.values()))
+    table.goal = levels.ReclaimGoal(next(table.ids), table.point_id, set(), clock_ns=None)
+    table.compact_until(np.inf)
+    table.print_state("after a prune", [table.measure_lookups(fids)])
 
 
 if __name__ == "__main__":

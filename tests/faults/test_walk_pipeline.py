@@ -17,6 +17,7 @@ from fidsync.sender.reconciliation import walk as walk_module
 from fidsync.sender.reconciliation.pipeline import WalkPipeline
 from fidsync.sender.reconciliation.share import WalkShare
 from fidsync.sender.window.budget import Budget
+from fidsync.sender.window.steps import InodeHints
 from tests.faults import workload
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path
@@ -187,6 +188,30 @@ def test_initial_sync_of_small_files_looks_up_only_directories():
         fids = BitMap64().union(*(r.fids for r in requests if isinstance(r, LookupInodes)))
         assert get_fid(simulation, "a/b") in fids and get_fid(simulation, "file") not in fids
         assert not any(isinstance(request, CheckLinks) for request in requests)
+        assert_replicated(simulation)
+
+
+@pytest.mark.parametrize("can_split", [False, True])
+def test_inode_tasks_of_a_walk_divide_a_range_by_server(can_split):
+    parts = []
+
+    def split_by_server(original, snapshot, fids, part_count):
+        parts.extend(result := original(snapshot, fids, part_count) if can_split else [])
+        return result
+
+    with create_simulation(1, **FAST_OPTIONS | {"sender_count": 4}) as simulation:
+        for index in range(30):
+            write_small_file(simulation, f"file{index}")
+        spy = {"autospec": True, "side_effect": InodeHints.create_task}
+        with (
+            mock.patch("fidsync.sender.window.steps.regroup_by_server", lambda ranges, _: ranges),
+            patch_function(MemorySnapshot, "split_by_server", split_by_server),
+            mock.patch.object(InodeHints, "create_task", **spy) as create_task,
+        ):
+            finish_walk(simulation)
+        task_fids = [item.args[1] for item in create_task.mock_calls]
+        assert (sum(map(len, parts)) >= 20) == can_split
+        assert all(part in task_fids for part in parts)
         assert_replicated(simulation)
 
 

@@ -3,6 +3,9 @@ import signal
 
 import psutil
 
+from fidsync.repository.maintenance import levels
+from fidsync.repository.repository import Repository
+from tests.repository.model import History, list_runs
 from tests.support.waiting import wait_until
 
 
@@ -21,3 +24,25 @@ def test_maintenance_process_is_restarted_and_ends_with_its_receiver(create_clus
     [second_process] = wait_until(list_background_processes)
     os.kill(receiver.pid, signal.SIGKILL)
     wait_until(lambda: not second_process.is_running() or second_process.status() == "zombie")
+
+
+def test_merge_process_compacts_beside_a_stopped_maintenance_process(create_cluster):
+    cluster = create_cluster(start=False, workers=4)
+    name = cluster.config.receivers[0].name
+    repository = Repository.open(cluster.config.repository, create=True)
+    cluster.start_nodes(name)
+    receiver = psutil.Process(cluster.get_node(name).get_pid())
+
+    def list_background_processes():
+        children = [child for child in receiver.children() if child.nice() > receiver.nice()]
+        return len(children) == 2 and sorted(children, key=lambda c: (c.create_time(), c.pid))
+
+    maintenance_process, merge_process = wait_until(list_background_processes)
+    maintenance_process.suspend()
+    history = History(repository)
+    history.publish_windows(levels.FANOUT)
+    wait_until(lambda: all(run.level for run in list_runs(repository)))
+    history.check_points()
+    merge_process.kill()
+    wait_until(lambda: "merge process ended with exit code -9" in cluster.read_log(name))
+    maintenance_process.resume()

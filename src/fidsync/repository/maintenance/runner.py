@@ -236,24 +236,25 @@ class Maintenance:
 
     def clean_chain(self) -> None:
         """Cancel abandoned compactions and reservations, and delete old manifests."""
-        store = self._repository.store
+        self._manifest_collector.delete_old_manifests()
+        # Reading the heartbeats within the commit would make it lose every conflict under load.
+        store, claims = self._repository.store, list_claims(self._repository.chain.read_newest())
+        reads = (functools.partial(read_heartbeat, store, key) for key in claims)
+        ages = self._claim_ages.measure_ages(
+            zip(claims, store.call_concurrently(*reads), strict=True)
+        )
+        abandoned_keys = {
+            key
+            for (key, _), age in ages.items()
+            if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claims[key])
+        }
 
         def update(manifest: Manifest) -> Manifest:
-            claims = list_claims(manifest)
-            ages = self._claim_ages.measure_ages(
-                (key, read_heartbeat(store, key)) for key in claims
-            )
-            abandoned_keys = {
-                key
-                for (key, _), age in ages.items()
-                if age > CLAIM_TIMEOUT_SECONDS or self._precedes_restart(claims[key])
-            }
             point, clock_ns = manifest.last_point, self._repository.chain.read_clock()
             if point and clock_ns - point.clock_ns > RESERVATION_SECONDS * 1e9:
                 manifest = cancel_reservation(manifest)
             return cancel_claims(manifest, abandoned_keys)
 
-        self._manifest_collector.delete_old_manifests()
         self._repository.chain.commit(update)
 
     def check_integrity(self, is_leader: bool = True) -> None:
