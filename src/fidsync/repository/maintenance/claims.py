@@ -1,5 +1,6 @@
 """The identity, renewal and cancellation of claims on runs."""
 
+import functools
 from collections.abc import Set
 from typing import NamedTuple
 
@@ -25,6 +26,15 @@ def list_claims(manifest: Manifest) -> dict[ClaimKey, Compaction]:
 def cancel_claims(manifest: Manifest, claim_keys: Set[ClaimKey]) -> Manifest:
     claims = [claim for key, claim in list_claims(manifest).items() if key not in claim_keys]
     return replace(manifest, compactions=claims)
+
+
+def read_open_bases(repository: Repository, manifest: Manifest) -> list[Manifest]:
+    """Return the base of each open writer, in one round of requests.
+
+    A closed writer's base is deleted, and one of many merges would end during reads in turn.
+    """
+    reads = (functools.partial(repository.chain.read_manifest, item) for item in manifest.open_ids)
+    return repository.store.call_concurrently(*reads)
 
 
 def renew_claim(repository: Repository, claim_key: ClaimKey) -> bool:

@@ -33,6 +33,7 @@ from fidsync.repository.format.manifest import (
 )
 from fidsync.repository.format.runs import Run, read_pack_usage
 from fidsync.repository.format.tables import CHUNKS
+from fidsync.repository.maintenance.claims import read_open_bases
 from fidsync.repository.maintenance.ledger import Ledger, LedgerInvalidError, sum_counts
 from fidsync.repository.maintenance.listing import scan_all_keys, take_prefix_ids
 from fidsync.repository.pins import PinMonitor
@@ -134,12 +135,13 @@ class Collector:
             except LOSS_ERRORS as error:
                 add_intact_objects(omit_failed_object(catalog, manifest, error))
 
+        bases = read_open_bases(self._repository, newest)
         add_root(newest)
         roots.live_run_keys.update(roots.runs)
         with contextlib.suppress(ObjectMissingError):
             add_intact_objects(chain.read_previous(newest))  # The substitute for a lost newest.
-        for sequence in newest.open_ids:
-            add_root(chain.read_manifest(sequence))
+        for base in bases:
+            add_root(base)
         for sequence in pinned_sequences:
             with contextlib.suppress(ObjectMissingError):  # The pin was released or had expired.
                 add_intact_objects(chain.read_manifest(sequence, allow_loss=True))

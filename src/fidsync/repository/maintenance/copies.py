@@ -19,6 +19,7 @@ from fidsync.repository.format.fid_sets import LostFids
 from fidsync.repository.format.manifest import Manifest, Reference, close_writers, get_manifest_key
 from fidsync.repository.format.position import Walk
 from fidsync.repository.format.tables import ENTRIES, INODES, PENDING
+from fidsync.repository.maintenance.claims import read_open_bases
 from fidsync.repository.maintenance.ledger import Ledger
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -95,15 +96,20 @@ def repair_manifests(repository: Repository) -> Manifest:
     if newest.lost_keys:
         newest = record_losses(repository, set(newest.lost_keys))
     chain.sync_manifest(newest)  # Until then, its content is undecided.
-    lost_keys = set()
-    for sequence in {newest.sequence, max(newest.sequence - 1, 0), *newest.open_ids}:
-        key = get_manifest_key(sequence)
-        lost_keys.update([key] if sequence in newest.open_ids else [])
+
+    def repair_manifest(sequence: int) -> list[int]:
+        """Return `sequence` if its manifest is lost."""
         with contextlib.suppress(*LOSS_ERRORS):
             if checksum := chain.read_checksum(sequence):
-                repair_copies(repository, key, checksum)
+                repair_copies(repository, get_manifest_key(sequence), checksum)
             chain.read_manifest(sequence)
-            lost_keys.discard(key)
+            return []
+        return [sequence]
+
+    sequences = {newest.sequence, max(newest.sequence - 1, 0), *newest.open_ids}
+    repairs = (functools.partial(repair_manifest, sequence) for sequence in sequences)
+    lost_ids = newest.open_ids & set[int]().union(*repository.store.call_concurrently(*repairs))
+    lost_keys = set(map(get_manifest_key, lost_ids))
     return record_losses(repository, lost_keys) if lost_keys else newest
 
 
@@ -131,7 +137,7 @@ def record_losses(repository: Repository, suspect_keys: set[str]) -> Manifest:
         manifest = remove_lost_objects(catalog, manifest, keys)
         if _has_lost_fids(base.position) or _has_lost_fids(base.pending):
             manifest = _rebuild_position(repository, close_writers(manifest), min(base.lost_keys))
-        if manifest == base and not any(_needs_objects(repository, i, keys) for i in base.open_ids):
+        if manifest == base and not _has_affected_writer(repository, base, keys):
             return base
         logger.error("both copies are lost", extra={"keys": sorted(keys)})
         # Every writer has a base that can refer to these objects.
@@ -158,14 +164,17 @@ def _confirm_losses(repository: Repository, base: Manifest, suspect_keys: set[st
     return keys - intact_keys
 
 
-def _needs_objects(repository: Repository, sequence: int, keys: set[str]) -> bool:
+def _has_affected_writer(repository: Repository, manifest: Manifest, keys: set[str]) -> bool:
+    """Return whether the base of an open writer is lost, or refers to one of `keys`."""
     try:
-        manifest = repository.chain.read_manifest(sequence)
-        runs = repository.catalog.list_runs(manifest)
+        for base in read_open_bases(repository, manifest):
+            references = [*base.fid_sets, *base.point_pages, *base.run_pages]
+            run_keys = [run.object_key for run in repository.catalog.list_runs(base)]
+            if not keys.isdisjoint([item.key for item in references] + run_keys):
+                return True
     except LOSS_ERRORS:
         return True
-    references = [*manifest.fid_sets, *manifest.point_pages, *manifest.run_pages]
-    return not keys.isdisjoint([item.key for item in references] + [r.object_key for r in runs])
+    return False
 
 
 def _has_lost_fids(value: object) -> bool:

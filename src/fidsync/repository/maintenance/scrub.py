@@ -18,6 +18,7 @@ import polars as pl
 from fidsync.errors import FidsyncError, UnrestorableError
 from fidsync.repository.format.manifest import Manifest, find_data_keys
 from fidsync.repository.format.tables import CHUNKS, ENTRIES
+from fidsync.repository.maintenance.claims import read_open_bases
 from fidsync.repository.maintenance.copies import (
     find_failing_pages,
     read_copies,
@@ -297,16 +298,15 @@ class Scrub:
         repository, catalog = self._repository, self._repository.catalog
         checksums: dict[str, str] = {}
         sizes: dict[str, int] = {}
-        for sequence in {newest.sequence, *newest.open_ids}:
-            try:
-                manifest = repository.chain.read_manifest(sequence)
+        try:
+            for manifest in [newest, *read_open_bases(repository, newest)]:
                 checksums |= catalog.list_objects(manifest)
                 sizes |= {run.object_key: run.size for run in catalog.list_runs(manifest)}
-            except LOSS_ERRORS as error:  # Both copies are lost, or they were collected.
-                successor = record_losses(repository, find_data_keys(str(error)))
-                if successor.sequence == newest.sequence:
-                    raise
-                return self._list_objects(successor)
+        except LOSS_ERRORS as error:  # Both copies are lost, or they were collected.
+            successor = record_losses(repository, find_data_keys(str(error)))
+            if successor.sequence == newest.sequence:
+                raise
+            return self._list_objects(successor)
         return newest, checksums, sizes
 
     def _check_next_chunks(self) -> int:
