@@ -23,11 +23,12 @@ from fidsync.repository.maintenance.key_density import choose_split_fids
 
 ROWS_PER_KEY = 1024
 KEYS_PER_RUN = levels.RUN_ROWS // ROWS_PER_KEY
-MERGED_ROWS_PER_SECOND = 700_000
+MERGED_ROWS_PER_SECOND = 280_000  # Of one thread, as measured on separate machines.
 MERGE_DELAY_SECONDS = 1.0  # The claim, the first read, the last write and the commit.
 WALK_WINDOW_SECONDS = 30
 WALK_TASK_KEYS = 100_000 // ROWS_PER_KEY
 WALK_QUEUE_TASKS = 64
+TASKS_PER_RANGE = 8
 SHARD_COUNT = 8
 CLIENT_COUNT = 256  # Each creates files in its own sequence.
 OLD_KEY_FRACTION = 0.15
@@ -157,7 +158,7 @@ def run_experiment(
     files: int = 2_000_000_000,
     files_per_second: int = 1_000_000,
     seconds: Annotated[int, typer.Option(help="Of each load after the initial sync.")] = 1200,
-    slots: Annotated[int, typer.Option(help="Concurrent merges of this table.")] = 12,
+    slots: Annotated[int, typer.Option(help="Concurrent merges of this table.")] = 24,
     settles: Annotated[bool, typer.Option(help="Wait for compaction before each load.")] = False,
     leveled: bool = False,
 ):
@@ -169,8 +170,12 @@ def run_experiment(
     for _ in range(round(files / ROWS_PER_KEY / window_key_count)):
         keys = compute_fids(generator.integers(files, size=window_key_count))
         queues = np.array_split(keys, -(-len(keys) // (WALK_TASK_KEYS * WALK_QUEUE_TASKS)))
-        tasks = [np.array_split(np.sort(q), -(-len(q) // WALK_TASK_KEYS)) for q in queues]
-        table.publish_window(itertools.chain(*tasks), WALK_WINDOW_SECONDS)
+        size = WALK_TASK_KEYS * TASKS_PER_RANGE
+        ranges = (r for q in queues for r in np.array_split(np.sort(q), -(-len(q) // size)))
+        tasks = [
+            keys[index::TASKS_PER_RANGE] for keys in ranges for index in range(TASKS_PER_RANGE)
+        ]
+        table.publish_window(tasks, WALK_WINDOW_SECONDS)
     table.is_initial_sync, end_time = False, table.time
     for delay_seconds in (0, 60, 180):
         table.compact_until(end_time + delay_seconds)
