@@ -1,4 +1,4 @@
-"""Runs the tasks of a receiver's maintenance process with the settings of its main process."""
+"""Runs the tasks of a receiver's background processes with the settings of its main process."""
 
 import contextlib
 import threading
@@ -8,12 +8,12 @@ from typing import NoReturn
 
 import msgspec
 
-from fidsync.background import ErrorReporter
+from fidsync.background import ErrorReporter, start_loop
 from fidsync.config import NodeConfig, RetentionConfig, ScrubConfig
 from fidsync.errors import FidsyncError
-from fidsync.receiver.leadership import LeaderClient
+from fidsync.receiver.leadership import LeaderClient, MergeClient
 from fidsync.receiver.peers import Peers
-from fidsync.repository.maintenance.runner import run_maintenance
+from fidsync.repository.maintenance.runner import run_maintenance, run_merges
 from fidsync.repository.repository import Repository
 from fidsync.rpc.protocol import BackupSiteRequest
 
@@ -43,7 +43,6 @@ def maintain_repository(
     settings, stop, tasks = None, threading.Event(), Future[None]()
 
     def start_tasks(settings: MaintenanceSettings, stop: threading.Event) -> Future[None]:
-        peers.set_receivers(settings.receivers)
         return ThreadPoolExecutor(1).submit(
             run_maintenance,
             repository,
@@ -58,12 +57,24 @@ def maintain_repository(
         )
 
     while True:
-        with contextlib.suppress(FidsyncError):
-            current = peers.call(peers.own_name, GetMaintenanceSettings(), _POLL_SECONDS)
-            if current != settings:
-                stop.set()
-                settings, stop = current, threading.Event()
-                tasks = start_tasks(current, stop)
+        if (current := _fetch_settings(peers)) and current != settings:
+            stop.set()
+            settings, stop = current, threading.Event()
+            tasks = start_tasks(current, stop)
         if tasks.done():
             tasks.result()  # Its error ends this process, which its supervisor restarts.
         time.sleep(_POLL_SECONDS if settings else _START_POLL_SECONDS)
+
+
+def merge_runs(repository: Repository, peers: Peers, report_error: ErrorReporter) -> None:
+    start_loop("settings poll", lambda: _fetch_settings(peers), _POLL_SECONDS)
+    run_merges(repository, threading.Event(), report_error, MergeClient(repository, peers))
+
+
+def _fetch_settings(peers: Peers) -> MaintenanceSettings | None:
+    """Also update `peers`. Return None if the main process does not answer."""
+    with contextlib.suppress(FidsyncError):
+        settings = peers.call(peers.own_name, GetMaintenanceSettings(), _POLL_SECONDS)
+        peers.set_receivers(settings.receivers)
+        return settings
+    return None

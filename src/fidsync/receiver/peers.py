@@ -124,6 +124,8 @@ class Peers:
                 address = node.listen_address or node.address
             client = clients.get(address) or Client(address, self._tls, _TIMEOUT_SECONDS)
             peers[node.name] = _Peer(host, client)
+        if list(peers.items()) == list(self._peers.items()):
+            return
         self._peers = peers
         self._select_owner_host = functools.lru_cache(1 << 15)(self._rank_owner_hosts)
         self.select_host = functools.lru_cache(1 << 15)(self._select_host)
