@@ -39,6 +39,11 @@ INVOCATIONS = [
         " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
     ),
     Invocation(
+        "benchmarks/datasets.py",
+        "status --delay 0 --burst-files 100 --objective 10 --repeats 1 --directory {}"
+        " && search {} --files 4000 --pending-files 100",
+    ),
+    Invocation(
         "benchmarks/verification.py",
         "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
         "--duration 1",
@@ -63,6 +68,7 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
     ),
+    Invocation("benchmarks/reload.py", "--files 200 --rate 100 --rounds 1 --workers 0"),
     Invocation("benchmarks/pack_sizes.py", "--gigabytes 0.03 --delay 0 --workers 0"),
     Invocation(
         "benchmarks/cached_lookups.py",
@@ -188,11 +194,11 @@ INVOCATIONS = [
         "--rows 20000 --windows 3 --nodes 1",
         "BUILD_FILES_PER_WINDOW = 2000; STEADY_FILES_PER_WINDOW = 200; LOOKUP_COUNT = 5",
     ),
-    Invocation("experiments/bulk_compaction.py", "--windows 3 --window-runs 4"),
+    Invocation("experiments/compaction_levels.py", "--files 9000000 --seconds 20 --leveled"),
     Invocation("experiments/history_lookups.py", "--versions 100 --files 2"),
     Invocation("experiments/chunking.py", constants="FILE_BYTES = 8 * MIB; GRID_SHAPE = (36, 72)"),
     Invocation("experiments/codec_choice.py", "docs/*.md"),
-    Invocation("experiments/compaction_levels.py", "--files 1000000 --windows 20"),
+    Invocation("experiments/compaction_levels.py", "--files 9000000 --seconds 20"),
     Invocation("experiments/lookup_structures.py", "--files 20000"),
     Invocation(
         "experiments/ordered_replay.py",

@@ -25,6 +25,7 @@ COMMANDS = {
         "sender": "Run a sender at the primary site.",
         "receiver": "Run a receiver at the backup site.",
         "agent": "Run an agent on a Lustre server.",
+        "reload": "Apply a changed configuration to the running nodes.",
         "detach": "Release the pool of a stopped Lustre target, for its failover.",
     },
     "Replication": {
@@ -58,6 +59,7 @@ COMMANDS = {
         "hold": "Exempt a recovery point from retention.",
         "release": "Remove a hold.",
         "prune": "Apply the retention policy now.",
+        "events": "List who held, released, pruned, promoted or failed back, and when.",
         "copy": "Copy the repository to another location.",
         "key": "Replace the key file of an encrypted repository.",
         "key add": "Create another key file that opens the repository.",

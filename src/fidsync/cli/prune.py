@@ -6,9 +6,11 @@ from typing import Annotated
 import typer
 
 from fidsync.cli.options import ConfigOption, JsonOption
-from fidsync.cli.output import print_json, print_table
+from fidsync.cli.output import print_json, print_table, print_warning
 from fidsync.config import RetentionConfig, load_config
+from fidsync.encoding import encode_json
 from fidsync.recovery.points.times import format_time
+from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.maintenance.runner import Maintenance
 from fidsync.repository.mass_changes.detector import detect_mass_changes
 from fidsync.repository.repository import Repository
@@ -47,10 +49,23 @@ def run_command(
         expired_ids = {point.point_id for point in points}
         if not is_confirmed:
             _confirm_shorter_retention(repository, config.retention, expired_ids)
-        if save_retention:
-            repository.chain.commit(lambda base: record_retention(base, config.retention))
-        expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
-        points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
+        detail = (
+            f"saved the retention {encode_json(config.retention).decode()}"
+            if save_retention
+            else None
+        )
+        with EventRecorder(
+            repository.store,
+            Action.PRUNE,
+            print_warning,
+            point_ids=sorted(expired_ids),
+            detail=detail,
+        ) as event:
+            if save_retention:
+                repository.chain.commit(lambda base: record_retention(base, config.retention))
+            expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
+            points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
+            event.point_ids = [point.point_id for point in points]
     deleted_count = 0
     if reclaim and not dry_run:
         deleted_count = Maintenance(repository, None, threading.Event()).reclaim_space()

@@ -9,7 +9,7 @@ import uuid
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from fidsync.config import Config
+from fidsync.config import Config, PathsConfig
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.protocol.sender import (
     ApplyControls,
@@ -21,6 +21,8 @@ from fidsync.protocol.sender import (
     SyncReply,
     WaitForPaths,
 )
+from fidsync.protocol.settings import GetSettings
+from fidsync.repository.events import identify_actor
 from fidsync.repository.liveness import renew_periodically
 from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request
@@ -53,7 +55,9 @@ def request_sync(
         point_id = coordinator.call(request).point_id
         if paths:
             point_id = coordinator.call(WaitForPaths(list(paths), point_id))
-        if hold_label is None or coordinator.call(HoldPoint(hold_label, point_id)):
+        if hold_label is None or coordinator.call(
+            HoldPoint(hold_label, point_id, identify_actor())
+        ):
             return point_id
 
 
@@ -71,6 +75,19 @@ def hold_snapshot(config: Config, timeout_seconds: float | None = None) -> Itera
     finally:
         with contextlib.suppress(FidsyncError):
             coordinator.sender.call(CancelSync(request.request_id))
+
+
+def fetch_path_rules(config: Config) -> PathsConfig:
+    """Return those of the coordinator, or else of any sender, or else of `config`."""
+    paths = config.paths
+    for node in config.senders:
+        with contextlib.suppress(UnreachableError):
+            client = Client(node.address, config.primary_tls)
+            if values := client.call(GetSettings(includes_details=True)).values:
+                paths = values.paths
+            if client.call(GetSenderStatus()).is_coordinator:
+                break
+    return paths
 
 
 def apply_controls(config: Config) -> None:

@@ -65,13 +65,13 @@ def create_cache_handlers(cache: CachedStore) -> Handlers:
 
 
 def start_cache_cleanup(
-    cache: CachedStore, peers: Peers, get_leader_index: Callable[[], int]
+    cache: CachedStore, peers: Peers, get_leader_name: Callable[[], str]
 ) -> None:
     """Keep the live runs for which this host is preferred, and those that it prefetches."""
     seconds = _CLEANUP_INTERVAL_SECONDS
 
     def clean_cache() -> None:
-        keys = peers.call(get_leader_index(), ListLiveObjects(), seconds)
+        keys = peers.call(get_leader_name(), ListLiveObjects(), seconds)
         cache.delete_unused_objects(
             lambda key: key in keys and peers.select_host(key) == peers.host, keys.__contains__
         )

@@ -108,7 +108,7 @@ def assign_lanes(worker_count: int) -> list[Lane]:
 def serve_requests(
     config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, ReceiverState]
 ) -> None:
-    server = RequestServer(config, Peers(config, node))
+    server = RequestServer(config, peers := Peers(config, node))
     handlers: dict[type, Callable[[Any], object]] = {
         request_type: functools.partial(server.execute_request, handler)
         for request_type, handler in combine_lookups(HANDLERS).items()
@@ -119,5 +119,10 @@ def serve_requests(
         if channel.lane is Lane.TASK:
             start_thread(load_newest_base, server.repository)
     channel.serve_requests(
-        node.address, config.backup_tls, handlers, server.create_report, server.apply_state
+        node.address,
+        config.backup_tls,
+        handlers,
+        server.create_report,
+        server.apply_state,
+        lambda new_config: peers.set_receivers(new_config.receivers),
     )
