@@ -20,8 +20,8 @@ import msgspec
 _create_old_plan = Coordinator._create_plan
 
 
-def _create_new_plan(self, state):
-    plan = _create_old_plan(self, state)
+def _create_new_plan(self, state, *arguments):
+    plan = _create_old_plan(self, state, *arguments)
     if state.finalized_version < {NEXT_VERSION}:
         return plan
     return msgspec.structs.replace(plan, {NEW_PLAN_FIELD}=True)
