@@ -8,7 +8,7 @@ from pyroaring import BitMap64
 from fidsync.changelog.dirty import DirtySet
 from fidsync.changelog.fid import default_to_empty
 from fidsync.changelog.indexes import IndexRange
-from fidsync.protocol.receiver import EntryKey, Predecessor
+from fidsync.protocol.receiver import Predecessor, WeightsResult
 from fidsync.protocol.results import TaskResult, WindowId
 from fidsync.repository.format.position import Entry
 from fidsync.repository.format.rollback import RollbackProgress
@@ -26,13 +26,6 @@ class UploadClass(enum.IntEnum):
     BACKFILL = 4
 
 
-class WeightsResult(TaskResult, frozen=True):
-    """Its runs are partial sums for the reduce step, and are not published."""
-
-    sample_keys: list[EntryKey] = []
-    weights: list[bytes] = []  # Sorted frames of further sums, which were not stored.
-
-
 class ScanResult(WeightsResult, frozen=True):
     dirty_sets: list[DirtySet] = []
     flagged_directories: BitMap64 = default_to_empty()  # Some of their records were summarized.
@@ -42,7 +35,7 @@ class ScanResult(WeightsResult, frozen=True):
 
 
 class ScanTask(Request[ScanResult]):
-    """Read one segment of a log, or the summaries that replaced it."""
+    """Read one or a few consecutive segments of a log, or the summaries that replaced them."""
 
     window: WindowId
     shard_name: str

@@ -5,8 +5,10 @@ previous checkpoint is already deleted.
 """
 
 import contextlib
+import dataclasses
 import difflib
 
+import numpy as np
 import polars as pl
 
 from fidsync.changelog.columns import to_bitmap
@@ -15,22 +17,21 @@ from fidsync.protocol.receiver import EntryKey, FindOriginals, FindPredecessors,
 from fidsync.receiver.adoption import pair_links
 from fidsync.repository.commits.epochs import PRELOAD_POINT_ID
 from fidsync.repository.format.catalog import PointMissingError
-from fidsync.repository.format.runs import Run
 from fidsync.repository.format.tables import CONTENTS, ENTRIES, ORIGINS
+from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.redundancy import LOSS_ERRORS
 
 _MAX_CANDIDATES = 32
+_MAX_READ_ENTRY_COUNT = 200_000  # The newest tiers are read first.
+_SEARCH_SCHEMA = pl.Schema(
+    {"parent_fid": pl.UInt64, "start": pl.Binary, "end": pl.Binary, "searched_fid": pl.UInt64}
+)
 
 
 def find_predecessors(repository: Repository, request: FindPredecessors) -> dict[int, Predecessor]:
-    runs = repository.open_plan_view(request.plan_id).list_runs(ENTRIES)
-    return {
-        fid: predecessor
-        for fid, key in request.entries.items()
-        if (predecessor := _find_predecessor(repository, runs, fid, key))
-    }
+    return _search_entries(repository.open_plan_view(request.plan_id), request.entries)
 
 
 def find_originals(repository: Repository, request: FindOriginals) -> dict[int, Predecessor]:
@@ -80,33 +81,49 @@ def _find_by_fingerprint(view: View, files: pl.DataFrame) -> dict[int, int]:
     return dict(pairs["fid", "fid_original"].rows())
 
 
-def _find_predecessor(
-    repository: Repository, runs: list[Run], fid: int, key: EntryKey
-) -> Predecessor | None:
-    parent_fid, name = key
+def _search_entries(view: View, entries: dict[int, EntryKey]) -> dict[int, Predecessor]:
+    if not entries:
+        return {}
+    searches = sorted((key[0], *_get_name_range(key[1]), fid) for fid, key in entries.items())
+    parent_fids, starts, ends, _ = zip(*searches, strict=True)
+    ranges = KeyRanges.from_bounds(np.array(parent_fids, np.uint64), starts, ends)
+    ranges = dataclasses.replace(ranges, probes=None)  # The filters have whole names.
+    rows, is_complete = view.read_hints(ENTRIES, ranges, _MAX_READ_ENTRY_COUNT)
+    if not is_complete and len(entries) > 1:  # A large directory must not displace the others.
+        results = (_search_entries(view, {fid: key}) for fid, key in entries.items())
+        return {fid: item for result in results for fid, item in result.items()}
+    candidates = _select_candidates(rows, pl.DataFrame(searches, _SEARCH_SCHEMA, orient="row"))
+    ranked = sorted(
+        candidates.rows(),
+        key=lambda row: (difflib.SequenceMatcher(None, entries[row[0]][1], row[1]).ratio(), row[2]),
+    )
+    return {fid: Predecessor(old, end_id and end_id - 1) for fid, _, _, old, end_id in ranked}
+
+
+def _get_name_range(name: bytes) -> tuple[bytes, bytes]:
     stem = name.lstrip(b".").partition(b".")[0]  # Shared by "a.nc", "a.tmp" and ".a.nc.Xq3f".
-    start, end = (parent_fid, stem), (parent_fid, stem + b"/")  # "/" is the byte after ".".
-    batches = repository.scanner.scan_versions(
-        ENTRIES,
-        runs,
-        lambda bounds: bounds.overlaps_range(start, end),
-        lambda rows: ENTRIES.slice_range(rows, start, end),
+    return stem, stem + b"/"  # "/" is the byte after ".".
+
+
+def _select_candidates(rows: pl.DataFrame, searches: pl.DataFrame) -> pl.DataFrame:
+    """Return the last other file of the newest names in the range of each search."""
+    name_key = ["searched_fid", "name"]
+    return (
+        rows.lazy()
+        .join(searches.lazy(), on="parent_fid")
+        .filter(pl.col("start") <= pl.col("name"), pl.col("name") < pl.col("end"))
+        .unique([*name_key, "point_id"])
+        .sort("point_id", "name")
+        .with_columns(
+            pl.col("fid").forward_fill().over(name_key),  # Compaction removes it from a tombstone.
+            end_point_id=pl.when("deleted")
+            .then("point_id")
+            .otherwise(pl.col("point_id").shift(-1).over(name_key)),
+        )
+        .filter(pl.col("fid") != pl.col("searched_fid"))
+        .filter(pl.struct(name_key).is_last_distinct())
+        .group_by("searched_fid")
+        .tail(_MAX_CANDIDATES)
+        .select(*name_key, "point_id", "fid", "end_point_id")
+        .collect()
     )
-    versions = next(batches, ENTRIES.schema.to_frame())
-    # Compaction removes the FID from a tombstone.
-    versions = versions.with_columns(
-        pl.col("fid").forward_fill().over("name"),
-        end_point_id=pl.when("deleted")
-        .then("point_id")
-        .otherwise(pl.col("point_id").shift(-1).over("name")),
-    )
-    versions = versions.filter(pl.col("fid") != fid)
-    candidates = versions.unique("name", keep="last").top_k(_MAX_CANDIDATES, by="point_id")
-    best = max(
-        candidates.iter_rows(named=True),
-        key=lambda row: (difflib.SequenceMatcher(None, name, row["name"]).ratio(), row["point_id"]),
-        default=None,
-    )
-    if best is None:
-        return None
-    return Predecessor(best["fid"], best["end_point_id"] and best["end_point_id"] - 1)

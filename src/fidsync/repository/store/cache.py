@@ -6,6 +6,7 @@ copies always come from the store, so the cache never proves that an object exis
 
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import shutil
@@ -36,9 +37,12 @@ _MAX_OBJECT_BYTES = 1 << 40
 _MISSES_BEFORE_FILL = 4  # For a larger run, which is fetched in the background.
 _CONCURRENT_FILL_COUNT = 4
 _DISK_TIMEOUT_SECONDS = 1.0
+_MIN_READAHEAD_COUNT = 4  # Of the ranges of one file.
 # The cache leaves the smaller of these to other programs.
 _MIN_FREE_FRACTION, _MIN_FREE_BYTES = 0.15, 10 << 30
 _MIN_UNUSED_SECONDS = 60.0  # A new run enters the cache before a manifest lists it.
+_MIN_UNUSED_COPY_SECONDS = 600.0  # An idle source causes no prefetch, which would mark it as used.
+_EVICTION_FACTOR = 1.2  # Of the minimum free space. The difference is for new runs.
 
 
 class Peers(Protocol):
@@ -47,8 +51,8 @@ class Peers(Protocol):
     def read_ranges(self, ranges: Sequence[ObjectRange]) -> dict[ObjectRange, bytes]:
         """Return those of the clipped `ranges` that another host is preferred for, and has read."""
 
-    def send_object(self, key: str, data: Buffer) -> None:
-        """Add a new object to the cache of its preferred host, in the background."""
+    def send_object(self, key: str, data: Buffer) -> bool:
+        """Offer a new object to its preferred host in the background. False means this host."""
 
     def discard_object(self, key: str) -> None: ...
 
@@ -147,14 +151,40 @@ class CachedStore(Store):
     def discard_file(self, key: str) -> None:
         self._access_disk(self._get_path(key).unlink)
 
-    def delete_unused_objects(self, is_used: Callable[[str], bool]) -> None:
-        """Also deletes the temporary files of killed processes."""
+    def fetch_object(self, key: str, *, is_urgent: bool = False) -> None:
+        """Copy `key` to the disk unless it is there, and mark it as used. Errors are ignored.
+
+        Only with `is_urgent` may it use the space that eviction keeps free for new runs.
+        """
+        with contextlib.suppress(OSError, FidsyncError):
+            try:
+                os.utime(self._get_path(key))
+            except FileNotFoundError:
+                self._write_file(
+                    key, lambda: self._store.get(key), 1 if is_urgent else _EVICTION_FACTOR
+                )
+
+    def delete_unused_objects(
+        self, is_preferred: Callable[[str], bool], is_live: Callable[[str], bool]
+    ) -> None:
+        """Also deletes the temporary files of killed processes, and old files on a full disk."""
+        files = []
         with contextlib.suppress(OSError), os.scandir(self._directory) as entries:
             for entry in entries:
                 with contextlib.suppress(OSError):
-                    is_old = abs(time.time() - entry.stat().st_mtime) > _MIN_UNUSED_SECONDS
-                    if is_old and not is_used(entry.name.replace("+", "/")):
-                        os.unlink(entry)
+                    files.append((abs(time.time() - entry.stat().st_mtime), entry.name))
+        kept_names = []
+        for age, name in sorted(files, reverse=True):
+            if age > _MIN_UNUSED_SECONDS:
+                key = name.replace("+", "/")
+                if is_preferred(key) or (is_live(key) and age < _MIN_UNUSED_COPY_SECONDS):
+                    kept_names.append(name)
+                else:
+                    with contextlib.suppress(OSError):
+                        (self._directory / name).unlink()
+        with contextlib.suppress(OSError):
+            for name in itertools.takewhile(lambda _: self._is_full(_EVICTION_FACTOR), kept_names):
+                (self._directory / name).unlink(missing_ok=True)
 
     def _read_store(self, ranges: list[ObjectRange]) -> dict[ObjectRange, bytes]:
         ranges_by_key = _group_ranges(ranges)
@@ -191,28 +221,26 @@ class CachedStore(Store):
             self._fill_threads.submit(self._fill_object, key)
 
     def _fill_object(self, key: str) -> None:
-        with contextlib.suppress(OSError, FidsyncError):
-            self._write_file(key, lambda: self._store.get(key))
+        self.fetch_object(key)
         with self._lock:
             self._miss_counts[key] = 0
 
     def _distribute_object(self, key: str, data: Buffer) -> None:
-        if self._peers and _is_cached(key):
-            self._peers.send_object(key, data)
-        self.add_object(key, data)
+        is_foreign = self._peers and _is_cached(key) and self._peers.send_object(key, data)
+        if not is_foreign or len(data) <= _REQUEST_COST_BYTES:
+            self.add_object(key, data)
 
     def add_object(self, key: str, data: Buffer) -> None:
         if _is_cached(key):
             self._access_disk(lambda: self._write_file(key, lambda: data))
 
-    def _write_file(self, key: str, get_data: Callable[[], Buffer]) -> None:
+    def _write_file(self, key: str, get_data: Callable[[], Buffer], free_factor: float = 1) -> None:
         """The temporary file also keeps other processes from fetching the same run."""
         path = self._get_path(key)
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        total_bytes, _, free_bytes = shutil.disk_usage(self._directory)
         if path.exists():
             return
-        if free_bytes < min(_MIN_FREE_FRACTION * total_bytes, _MIN_FREE_BYTES):
+        if self._is_full(free_factor):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         temporary_path = path.with_name(path.name + TEMPORARY_SUFFIX)
         descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
@@ -224,12 +252,18 @@ class CachedStore(Store):
             temporary_path.unlink(missing_ok=True)
             raise
 
+    def _is_full(self, free_factor: float) -> bool:
+        total_bytes, _, free_bytes = shutil.disk_usage(self._directory)
+        return free_bytes < free_factor * min(_MIN_FREE_FRACTION * total_bytes, _MIN_FREE_BYTES)
+
     def _read_files(self, ranges: list[ObjectRange]) -> dict[ObjectRange, bytes]:
         found = {}
         for key, items in _group_ranges(ranges).items():
             with contextlib.suppress(OSError), open(self._get_path(key), "rb", buffering=0) as file:
                 descriptor = file.fileno()
                 size = os.fstat(descriptor).st_size
+                if len(items) >= _MIN_READAHEAD_COUNT:
+                    _start_readahead(descriptor, items)
                 for item in items:
                     if item[1] >= size:  # The file is truncated, and would prevent a new copy.
                         self._get_path(key).unlink()
@@ -255,6 +289,16 @@ class CachedStore(Store):
 
     def _get_path(self, key: str) -> Path:
         return self._directory / validate_key(key).replace("/", "+")
+
+
+def _start_readahead(descriptor: int, ranges: list[ObjectRange]) -> None:
+    """If the page cache lacks the last range, make the disk read all of them concurrently."""
+    with contextlib.suppress(OSError):  # Some file systems lack `RWF_NOWAIT`.
+        try:
+            os.preadv(descriptor, [bytearray(1)], ranges[-1][1], os.RWF_NOWAIT)
+        except BlockingIOError:
+            for _, offset, length in ranges:
+                os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
 
 
 def _is_cached(key: str) -> bool:
