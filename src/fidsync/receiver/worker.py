@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import pyarrow as pa
+
 from fidsync import telemetry, tracing
 from fidsync.background import start_thread
 from fidsync.config import Config, NodeConfig
@@ -48,6 +50,7 @@ class ReceiverState(NamedTuple):
 
 class RequestServer:
     def __init__(self, config: Config, peers: Peers) -> None:
+        pa.set_memory_pool(pa.system_memory_pool())  # The default keeps pages for each thread.
         store, self.cache = open_cached_store(config, peers)
         self.repository = Repository(store, BatchingChain)
         self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
