@@ -141,14 +141,39 @@ def check_tiers(view, fids):
     assert view.read_inodes(BitMap64(fids))["point_id"].to_list() == expected
 
 
-def test_all_tiers_are_read_in_one_round_after_their_indexes(repository, monkeypatch):
+def test_round_count_is_independent_of_the_tier_count(repository, monkeypatch):
     view = open_view(repository, store_tiers(repository))
     get_ranges = mock.Mock(wraps=repository.store.get_ranges)
     monkeypatch.setattr(repository.store, "get_ranges", get_ranges)
-    for start, round_count in (0, 2), (1, 1):
+    for fids, round_count in (range(0, 4000, 61), 2), (range(1, 4000, 61), 1), (range(4000), 2):
         get_ranges.reset_mock()
-        check_tiers(view, range(start, 4000, 31))
+        check_tiers(view, fids)
         assert sum(bool(call.args[0]) for call in get_ranges.call_args_list) == round_count
+
+
+def test_file_that_is_in_every_tier_costs_one_block(repository, requests):
+    fids = range(0, 40_000, 100)
+    live_runs = [store_run(repository, INODES, {"fid": range(40_000)}, i, 1) for i in range(1, 6)]
+    view = open_view(repository, live_runs)
+    assert view.read_inodes(BitMap64(fids))["point_id"].to_list() == [5] * len(fids)
+    assert len(requests) <= 1.2 * len(fids)
+
+
+@pytest.mark.parametrize("table", [INODES, CHUNKS], ids=lambda table: table.name)
+@pytest.mark.parametrize("seed", range(3))
+def test_deferred_runs_are_read_unless_a_newer_row_hides_them(repository, table, seed):
+    generator, live_runs = random.Random(seed), []
+    for point_id in range(1, 8):  # Levels are not in the order of age, as after a backfill job.
+        offsets = generator.choices([0, 0, 1 << 20], k=1500)
+        rows = {"fid": generator.sample(range(4000), 1500), "offset": offsets, "length": 1}
+        rows["pack_key"] = "pack"
+        rows["resets_file"] = [not offset and generator.random() < 0.5 for offset in offsets]
+        live_runs.append(store_run(repository, table, rows, point_id, generator.choice([1, 1, 3])))
+    for point_id in (4, 7):
+        view = open_view(repository, live_runs, point_id)
+        assert view.read_rows(table, BitMap64(range(4000))).equals(
+            pl.concat(view.scan_table(table))
+        )
 
 
 def test_overlapping_runs_of_the_deepest_level_use_their_filters(repository, requests):

@@ -2,10 +2,11 @@
 
 import dataclasses
 import itertools
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Generator, Iterator, Sequence, Set
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from fidsync.repository.format.arrays import Fids, drop_duplicates, split_by_size
 from fidsync.repository.format.key_filter import match_filter
@@ -21,6 +22,9 @@ _FILTER_BYTES_PER_MISS = 16 << 10  # Loading them costs as much as reading a blo
 _BATCH_RUN_COUNT = 128  # Their indexes and filters are read at once.
 _BATCH_BLOCK_COUNT = 16_384
 _FETCH_BYTES = 8 << 20
+_MIN_DEFERRED_COUNT = 256  # Reading so many blocks costs more than a second round.
+
+DeferredSpans = list[tuple[Run, NDArray[np.intp]]]
 
 
 @dataclasses.dataclass
@@ -34,15 +38,19 @@ class _CachedIndex:
 class _Search:
     run: Run
     ranges: KeyRanges
+    indexes: NDArray[np.intp]  # Of `ranges`, in those of the whole lookup.
     is_sparse: bool  # The run probably lacks the keys of `ranges`.
     is_filtered: bool = False
     cached: _CachedIndex | None = None
     block_count: int = 0
 
+    def select_ranges(self, is_selected: NDArray[np.bool_]) -> None:
+        self.ranges, self.indexes = self.ranges[is_selected], self.indexes[is_selected]
+
     def apply_filter(self, key_filter: bytes | None) -> None:
         if key_filter is not None and self.ranges.probes is not None:
             with translate_decoding_errors(self.run.object_key):
-                self.ranges = self.ranges[match_filter(key_filter, self.ranges.probes)]
+                self.select_ranges(match_filter(key_filter, self.ranges.probes))
             self.is_filtered = True
 
     def needs_filter(self) -> bool:
@@ -71,19 +79,29 @@ class BlockReader:
         spans: Sequence[tuple[Run, Selection]],
         ranges: KeyRanges,
         sparse_keys: Set[str] = frozenset(),
-    ) -> Iterator[pl.DataFrame]:
+        *,
+        may_defer: bool = False,
+    ) -> Generator[pl.DataFrame, None, DeferredSpans]:
         """Yield at least the rows of each run in its span of `ranges`, and no row of other FIDs.
 
         `sparse_keys` are those of the runs that have only a small share of their table's rows.
+        With `may_defer`, a range that matches the filter of one run may be omitted in later runs.
+        Those spans are returned. The caller needs them only where the earlier rows hide nothing.
         """
+        indexes, deferred = np.arange(len(ranges.fids)), DeferredSpans()
         searches = [
-            _Search(run, ranges[span], run.object_key in sparse_keys) for run, span in spans
+            _Search(run, ranges[span], indexes[span], run.object_key in sparse_keys)
+            for run, span in spans
         ]
+        is_matched = np.zeros(len(indexes), np.bool_)
         requests: list[ObjectRange] = []
         seeds: list[int] = []
         found_fids = [ranges.fids[:0]]
         for start in range(0, len(searches), _BATCH_RUN_COUNT):
-            for search, index in self._load_sections(searches[start : start + _BATCH_RUN_COUNT]):
+            batch = self._load_sections(searches[start : start + _BATCH_RUN_COUNT])
+            if may_defer:
+                deferred += _defer_matched_ranges([search for search, _ in batch], is_matched)
+            for search, index in batch:
                 positions = search.ranges.find_overlapping(index.keys[:-1], index.keys[1:])
                 offsets = index.offsets[positions]
                 lengths = index.offsets[1:][positions] - offsets
@@ -99,6 +117,7 @@ class BlockReader:
                 requests, seeds = [], []
         if ranges.probes is not None:
             self._count_misses(table, searches, np.concat(found_fids))
+        return deferred
 
     def _load_sections(self, searches: list[_Search]) -> list[tuple[_Search, BlockIndex]]:
         """Apply the filters. Return the searches that have ranges left, with their indexes."""
@@ -149,6 +168,22 @@ class BlockReader:
                 rows = decode_blocks(table, blocks, fids)
             if rows.height:
                 yield rows
+
+
+def _defer_matched_ranges(searches: list[_Search], is_matched: NDArray[np.bool_]) -> DeferredSpans:
+    """A file that changes often is in every tier, and usually only its newest row is needed."""
+    masks = []
+    for search in searches:
+        masks.append(is_matched[search.indexes])
+        if search.is_filtered:
+            is_matched[search.indexes] = True
+    if sum(map(np.count_nonzero, masks)) < _MIN_DEFERRED_COUNT:
+        return []
+    deferred = []
+    for search, is_deferred in zip(searches, masks, strict=True):
+        deferred.append((search.run, search.indexes[is_deferred]))
+        search.select_ranges(~is_deferred)
+    return deferred
 
 
 def _count_fids_by_run(fids: Fids, runs: list[Run]) -> list[int]:

@@ -76,6 +76,10 @@ class _Lookup:
         self._ranges = ranges
         self._point_id = point_id
         self._includes_history = includes_history
+        self._hides_rows = not includes_history and (
+            table.has_resets or len(table.key_columns) == 1
+        )
+        self._indexes = np.arange(len(ranges.fids))
 
     def search_tiers(
         self, overlaps: dict[Tier, Overlaps], dense_tiers: list[Tier]
@@ -100,10 +104,16 @@ class _Lookup:
             if tier not in dense_tiers:
                 sparse_keys.update(run.object_key for run, _ in tier_spans)
         yield from self._read_row_groups(item for item in spans if not item[0].block_index)
-        block_spans = list(self._narrow_spans(item for item in spans if item[0].block_index))
-        yield from self._scanner.blocks.search_runs(
-            self._table, block_spans, self._ranges, sparse_keys
+        search_blocks = functools.partial(
+            self._scanner.blocks.search_runs,
+            self._table,
+            ranges=self._ranges,
+            sparse_keys=sparse_keys,
         )
+        block_spans = list(self._narrow_spans(item for item in spans if item[0].block_index))
+        deferred = yield from search_blocks(block_spans, may_defer=self._hides_rows)
+        if block_spans := list(self._narrow_spans(deferred)):
+            yield from search_blocks(block_spans)
         yield from self._read_row_groups(
             (run, span)
             for run, span in spans
@@ -118,11 +128,13 @@ class _Lookup:
             return self._scanner.small_runs.merge_runs(self._table, tier.small_runs)
         return self._scanner.small_runs.get_cached_rows(tier.small_runs)
 
-    def _narrow_spans(self, spans: Iterable[tuple[Run, slice]]) -> Iterator[tuple[Run, Selection]]:
+    def _narrow_spans(
+        self, spans: Iterable[tuple[Run, Selection]]
+    ) -> Iterator[tuple[Run, Selection]]:
         """Omit the ranges for which the rows that were found so far hide those of the run."""
         for run, span in spans:
-            if len(indexes := (self.final_ids[span] <= run.max_point_id).nonzero()[0]):
-                yield run, span if len(indexes) == span.stop - span.start else indexes + span.start
+            if (is_open := self.final_ids[span] <= run.max_point_id).any():
+                yield run, span if is_open.all() else self._indexes[span][is_open]
 
     def _read_row_groups(self, spans: Iterable[tuple[Run, slice]]) -> Iterator[pl.DataFrame]:
         # A large window has hundreds of these, and each can cost two reads from another host.
@@ -136,7 +148,7 @@ class _Lookup:
 
     def _record_rows(self, rows: pl.DataFrame) -> pl.DataFrame:
         table = self._table
-        if not self._includes_history and (table.has_resets or len(table.key_columns) == 1):
+        if self._hides_rows:
             point_ids = rows["point_id"].to_numpy()
             is_final = point_ids <= self._point_id
             if table.has_resets:
