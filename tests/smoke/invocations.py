@@ -106,6 +106,10 @@ INVOCATIONS = [
         "MAX_RATE = 2000",
     ),
     Invocation("benchmarks/coordinator_load.py", "--records 1600000 --files 80000 --shards 2"),
+    Invocation(
+        "experiments/backlog_versions.py",
+        "{} --records 2000 --files 200 --pairs 0 --kill 0 --shards 2 --workers 0",
+    ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",
