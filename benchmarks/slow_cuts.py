@@ -2,20 +2,30 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import multiprocessing
+import shutil
 import sys
 import time
 import tomllib
+from datetime import datetime
 from pathlib import Path
 from typing import Annotated
 
+import psutil
 import typer
 import uvloop
 from msgspec.structs import replace
 
-from benchmarks.lab import measure_steady
-from benchmarks.testbed import TIMEOUT_SECONDS, create_testbed, print_summary
+from benchmarks.lab import summarize_load
+from benchmarks.testbed import (
+    TIMEOUT_SECONDS,
+    call_periodically,
+    create_testbed,
+    print_summary,
+    summarize_ages,
+)
 from fidsync.cluster.link import LinkSettings
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.deployment.template import render_config
@@ -23,6 +33,7 @@ from fidsync.sim.load.generator import populate_files, prepare_load
 from fidsync.sim.load.lab import LAB_RATE
 from fidsync.sim.load.workload import Profile, WorkloadSettings
 from fidsync.sim.server import run_server
+from tests.support.waiting import wait_until
 
 REPLICATION_SETTINGS = tomllib.loads(render_config("lustre", "repository"))["replication"]
 
@@ -49,17 +60,94 @@ def host_storage_servers(config, process_count):
             arguments = [config, names[index::process_count], ready]
             process = context.Process(target=run_servers, args=arguments)
             process.start()
-            stack.callback(process.join)
-            stack.callback(process.kill)
+            stack.callback(stop_process, process)
         ready.wait(TIMEOUT_SECONDS)
         yield
+
+
+def stop_process(process):
+    if process.exitcode is not None:
+        print(f"a process of storage servers had exited with code {process.exitcode}")
+    process.kill()
+    process.join()
+
+
+@contextlib.contextmanager
+def monitor_space(testbed, summary):
+    """Add the least free memory and disk space to `summary`. Print the nodes that have exited."""
+
+    def take_sample():
+        for key, byte_count in [
+            ("min_free_memory_GB", psutil.virtual_memory().available),
+            ("min_free_disk_GB", shutil.disk_usage(testbed.directory).free),
+        ]:
+            summary[key] = min(summary.get(key, byte_count / 1e9), byte_count / 1e9)
+
+    try:
+        with call_periodically(take_sample, 1):
+            yield
+    finally:
+        for node in testbed.select_nodes("mds", "link", "sender", "receiver"):
+            if node.log_path.exists() and not node.get_pid():
+                print(f"{node.name} has exited:", testbed.read_log(node.name)[-300:])
+
+
+def wait_for_next_point(testbed):
+    point_id = testbed.read_newest_point().point_id
+    wait_until(
+        lambda: testbed.read_newest_point().point_id != point_id,
+        TIMEOUT_SECONDS,
+        interval_seconds=0.1,
+    )
+
+
+def summarize_cycles(testbed, start_time):
+    """Print every cut. Return the frozen share of the whole intervals that end after `start_time`.
+
+    A share of a fixed period would depend on whether it has one barrier more than intervals.
+    """
+    events = [
+        event | {"time": datetime.fromisoformat(event["time"]).timestamp()}
+        for node in testbed.select_nodes("sender")
+        for event in testbed.read_events(node, "cut taken", "window published")
+    ]
+    cuts = sorted((e for e in events if e["message"] == "cut taken"), key=lambda e: e["time"])
+    publications = {e["snapshot_name"]: e["time"] for e in events if e.get("is_recovery_point")}
+    barrier_sum = interval_sum = 0
+    print("interval/barrier/thaw to complete point, s:", end="")
+    for previous, cut in itertools.pairwise(cuts):
+        interval = (cut["start_monotonic_ns"] - previous["start_monotonic_ns"]) / 1e9
+        barrier = (cut["end_monotonic_ns"] - cut["start_monotonic_ns"]) / 1e9
+        window = publications.get(cut["snapshot_name"], float("nan")) - cut["time"]
+        print(f" {interval:.0f}/{barrier:.1f}/{window:.0f}", end="")
+        if cut["time"] > start_time:
+            barrier_sum, interval_sum = barrier_sum + barrier, interval_sum + interval
+    print()
+    return {
+        "cuts": sum(cut["time"] > start_time for cut in cuts),
+        "frozen_percent": 100 * barrier_sum / interval_sum,
+    }
+
+
+def measure_cycles(testbed, workload, rate, min_seconds):
+    """Measure from one publication under load to another, so that no peak of the age is cut off."""
+    with testbed.generate_load(workload, rate) as load, testbed.report_resources() as resources:
+        wait_for_next_point(testbed)  # The age before it includes the initial sync.
+        start_time = time.time()
+        with testbed.report_timings(), testbed.sample_point_ages() as ages:
+            time.sleep(min_seconds)
+            wait_for_next_point(testbed)
+        cycles = summarize_cycles(testbed, start_time) | {"seconds": time.time() - start_time}
+    report = load.wait_for_report()
+    assert not report.failed_change_count, report
+    return summarize_ages(ages) | summarize_load(report) | cycles | resources
 
 
 def run_benchmark(
     profile: Profile = Profile.LAB,
     files: Annotated[int, typer.Option(help="Small files before replication.")] = 100_000,
     rate: Annotated[int, typer.Option(help="Changes per second. Scales the link.")] = 400,
-    duration: Annotated[float, typer.Option(help="Seconds of steady load.")] = 690,
+    duration: Annotated[float, typer.Option(help="Minimum seconds of steady load.")] = 690,
     output_lifetime: Annotated[
         float, typer.Option(help="Seconds until an output's deletion.")
     ] = 20,
@@ -93,6 +181,7 @@ def run_benchmark(
         print_summary() as summary,
         create_testbed(directory, options, source_roles=["mds", "link"]) as testbed,
         host_storage_servers(testbed.config, storage_processes),
+        monitor_space(testbed, summary),
     ):
         interval = {"min_interval_seconds": min_interval} if min_interval else {}
         testbed.update_settings({"replication": REPLICATION_SETTINGS | interval})
@@ -103,7 +192,7 @@ def run_benchmark(
         start_time = time.time()
         testbed.start_replicator()
         summary["initial_sync_s"] = testbed.wait_for_point(start_time)
-        summary["steady"] = measure_steady(testbed, workload, rate, duration)
+        summary["steady"] = measure_cycles(testbed, workload, rate, duration)
         summary["verified_in_s"] = testbed.verify_backup()
 
 
