@@ -323,18 +323,22 @@ def test_snapshot_that_omits_every_ost_is_not_mounted(start_agents, captured_nod
         source.open_snapshot("name", OSTS).read_inodes(BitMap64([parse_fid("0x200000404:0x1:0x0")]))
 
 
-def set_data_service(tmp_path, write_count=0, start_time=5, active_count=0):
+def set_data_service(tmp_path, write_count=0, start_time=5, history=""):
     (directory := tmp_path / "mds/MDS/mdt_io").mkdir(parents=True, exist_ok=True)
-    (directory / "nrs_policies").write_text(f"    active: 0  \n    active: {active_count}  \n")
+    (directory / "req_history").write_text(history)
     (directory / "stats").write_text(
         f"snapshot_time  {time.time()} secs.nsecs\nstart_time  {start_time}.0 secs.nsecs\n"
         f"req_waittime  {time.time_ns()} samples\nost_write  {write_count} samples [usecs] 1 2 3\n"
     )
     directory.with_name("mdt").mkdir(exist_ok=True)
+    (directory.with_name("mdt") / "req_history").touch()
     (directory.with_name("mdt") / "stats").write_text("start_time  5.0 secs.nsecs\n")
 
 
-@pytest.mark.parametrize("change", [{"write_count": 1}, {"start_time": 6}, {"active_count": 1}])
+@pytest.mark.parametrize(
+    "change",
+    [{"write_count": 1}, {"start_time": 6}, {"history": "1:a:b:x2:3:Interpret:4.0:4.0s opc 4"}],
+)
 def test_stream_of_an_mdt_is_skipped_only_if_it_had_no_write(lustre, tmp_path, change):
     (sends := lustre.pools["MDT0001"].with_suffix(".sends")).touch()
     set_data_service(tmp_path)

@@ -10,7 +10,7 @@ import pytest
 
 from fidsync.changelog.fid import pack_fid
 from fidsync.source.lustre.agent import neighbors
-from fidsync.source.lustre.agent.neighbors import TIME_MARGIN_SECONDS, NeighborFilter
+from fidsync.source.lustre.agent.neighbors import NeighborFilter
 from fidsync.source.lustre.agent.send_stream import read_data_on_mdt_changes, read_storage_changes
 from fidsync.source.lustre.layouts import DATA_ON_MDT_HEADERS
 
@@ -21,7 +21,7 @@ BLOCK_SIZE = 32
 @dataclass(frozen=True)
 class Dnode:
     version: int | None
-    ctime: int = START_TIME - 10 * TIME_MARGIN_SECONDS
+    ctime: int = START_TIME - 10**6
     mode: int = stat.S_IFREG | 0o666
     size: int = 4096
     write_count: int = 0
@@ -95,35 +95,60 @@ class Target:
         return self
 
 
-def test_scattered_changes_report_no_neighbor():
-    target = Target(3200).settle_versions()
-    for number in range(0, 3000, 100):
+def create_metadata_target(count):
+    return Target(count, read_data_on_mdt_changes, layout=DATA_ON_MDT_HEADERS[0])
+
+
+def change_scattered_objects(target, offset):
+    """Return the numbers of the written objects."""
+    for number in (numbers := range(offset, 3000, 4 * BLOCK_SIZE)):
         target.write_data(number)
-        del target.dnodes[number + 50]
-    assert target.take_cut() == set(range(0, 3000, 100))
-    assert target.object_count == 60 * BLOCK_SIZE - 30
+        del target.dnodes[number + 2 * BLOCK_SIZE]
+    return set(numbers)
 
 
+def test_ost_reports_each_neighbor_only_once():
+    target = Target(3200)
+    change_scattered_objects(target, 0)
+    assert len(target.take_cut()) == target.object_count
+    for offset in range(1, 4):
+        assert change_scattered_objects(target, offset) == target.take_cut()
+        assert target.object_count == 24 * (63 - offset)
+
+
+def test_mdt_reports_no_neighbor_with_an_old_version():
+    target = create_metadata_target(3200).settle_versions()
+    assert change_scattered_objects(target, 0) == target.take_cut()
+    assert target.object_count == 24 * 63
+
+
+@pytest.mark.parametrize("number", [0, 62], ids=["new to the filter", "in an earlier stream"])
+def test_change_of_only_the_times_is_reported_whatever_the_clock(number):
+    target = Target(64).settle_versions()
+    target.change_dnode(number, version=target.dnodes[number].version, ctime=5)
+    assert number in target.take_cut()
+
+
+@pytest.mark.parametrize("number", [0, 62], ids=["new to the filter", "in an earlier stream"])
 @pytest.mark.parametrize(
     "fields",
     [
-        {"size": 0, "ctime": 5},  # A truncation by a client whose clock is wrong.
-        {"version": 1, "ctime": START_TIME - TIME_MARGIN_SECONDS // 2},  # Only the times.
-        {"version": 1, "ctime": 5, "write_count": 1},
-        {"version": 1, "ctime": 5, "hole_count": 1},
-        {"version": None, "ctime": 5},
-        {"version": 1, "ctime": 5, "has_obsolete_list": True},
+        {"size": 0},
+        {"version": 1, "write_count": 1},
+        {"version": 1, "hole_count": 1},
+        {"version": None},
+        {"version": 1, "has_obsolete_list": True},
     ],
     ids=str,
 )
-def test_one_sign_of_a_change_suffices(fields):
-    target = Target(64).settle_versions()
-    target.change_dnode(0, **fields)
-    assert target.take_cut() == {0}
+def test_one_sign_of_a_change_suffices(number, fields):
+    target = create_metadata_target(64).settle_versions()
+    target.change_dnode(number, ctime=5, **fields)
+    assert target.take_cut() == {number}
 
 
 def test_snapshot_can_lack_a_lower_version_than_its_highest():
-    target = Target(64).settle_versions()
+    target = create_metadata_target(64).settle_versions()
     delayed_version = target.version = target.version + 1
     target.write_data(63)
     target.take_cut()
@@ -131,17 +156,25 @@ def test_snapshot_can_lack_a_lower_version_than_its_highest():
     assert target.take_cut() == {0}
 
 
-def test_stream_from_an_unknown_base_is_not_filtered():
-    target = Target(64).settle_versions()
+@pytest.mark.parametrize("create_target", [Target, create_metadata_target])
+def test_stream_from_an_unknown_base_is_not_filtered(create_target):
+    target = create_target(64).settle_versions()
     target.write_data(0)
     assert target.take_cut(base_index=0) == set(range(64))
 
 
+def test_unpublished_cut_leaves_the_digests_of_its_base():
+    target = Target(64).settle_versions()
+    target.change_dnode(62, size=0)
+    assert target.take_cut() == target.take_cut(base_index=-2) == {62}
+
+
+@pytest.mark.parametrize("create_target", [Target, create_metadata_target])
 @pytest.mark.parametrize("seed", range(10))
-def test_no_change_is_dropped(seed, monkeypatch):
-    monkeypatch.setattr(neighbors, "_MAX_DIGEST_COUNT", 100)
-    monkeypatch.setattr(neighbors, "_RETAINED_DIGEST_COUNT", 80)
-    generator, target = random.Random(seed), Target(320)
+def test_no_change_is_dropped(seed, create_target, monkeypatch):
+    monkeypatch.setattr(neighbors, "_DIGESTS_PER_PAGE", 8)
+    monkeypatch.setattr(neighbors, "_MAX_PAGE_COUNT", 30)
+    generator, target = random.Random(seed), create_target(320)
     base_index = dropped_count = 0
     for _ in range(60):
         for number in generator.sample(list(target.dnodes), 4):
@@ -150,8 +183,8 @@ def test_no_change_is_dropped(seed, monkeypatch):
                 target.write_data(number)
             elif kind == 1:
                 target.change_dnode(number, size=generator.randrange(3), ctime=5)
-            elif kind == 2:
-                ctime = target.time - generator.randrange(3)
+            elif kind == 2 and create_target is Target:  # An MDT logs a change of times.
+                ctime = generator.choice([5, target.time]) + generator.randrange(3)
                 target.change_dnode(number, version=dnode.version, ctime=ctime)
             else:
                 del target.dnodes[number]
@@ -162,7 +195,6 @@ def test_no_change_is_dropped(seed, monkeypatch):
         dropped_count += target.object_count - len(reported)
         if generator.random() < 0.7:  # The cut is published.
             base_index = len(target.snapshots) - 1
-        target.time += generator.choice([0, 0, 2 * TIME_MARGIN_SECONDS])
     assert dropped_count
 
 
@@ -182,7 +214,7 @@ def test_truncation_on_an_mdt_is_reported_if_the_inode_may_have_data(layout, is_
 )
 def test_version_of_a_migrated_inode_hides_no_truncation(fields):
     """A migration copies the version, which is a transaction number of another MDT."""
-    target = Target(96, read_data_on_mdt_changes, layout=DATA_ON_MDT_HEADERS[0]).settle_versions()
+    target = create_metadata_target(96).settle_versions()
     target.change_dnode(40, version=10**9, **fields)
     target.settle_versions()
     target.change_dnode(0, size=0, ctime=5)

@@ -4,22 +4,23 @@ import io
 import os
 import re
 import subprocess
-import time
 
 import pytest
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.source.lustre import messages
-from fidsync.source.lustre.agent import neighbors
+from fidsync.source.lustre.agent.neighbors import NeighborFilter
 from fidsync.source.lustre.agent.send_stream import read_data_on_mdt_changes, read_storage_changes
 from tests.source import client_node
 from tests.source.test_lustre import list_unlogged_changes
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.timeout(1800)
 
 FILE_COUNT = 64
 FILE_BYTES = 8192
+PAUSE_BULK_FAILURE = 0x214  # OBD_FAIL_OST_BRW_PAUSE_BULK delays a write by `fail_val` seconds.
 LAYOUTS = {"OST0000": "-c 1 -i 0", "MDT0000": "-E 1M -L mdt -E eof"}
 
 
@@ -66,7 +67,7 @@ def test_agent_reports_no_neighbor_that_an_earlier_stream_had(lustre_site, targe
 
 
 @pytest.mark.parametrize("target", LAYOUTS)
-def test_old_neighbors_are_recognized_by_version_and_time(lustre_site, target, monkeypatch):
+def test_only_an_mdt_recognizes_new_neighbors_by_their_version(lustre_site, target):
     client, dataset = lustre_site.client, lustre_site.find_target(target).device
     paths, snapshots = create_files(lustre_site, target), []
     fids = BitMap64(map(lustre_site.get_fid, paths[:-1]))
@@ -77,7 +78,6 @@ def test_old_neighbors_are_recognized_by_version_and_time(lustre_site, target, m
         command = ["zfs", "send", "-Lc", "-i", *snapshots[-2:]]
         return client.call(subprocess.check_output, command) if snapshots[1:] else b""
 
-    time.sleep(2)
     try:
         read_next_stream()
         client.write_file(paths[-1], b"newer than the others", offset=0)
@@ -87,16 +87,12 @@ def test_old_neighbors_are_recognized_by_version_and_time(lustre_site, target, m
     finally:
         client.run_command("zfs", "destroy", f"{snapshots[0]}%")
     parse_stream = read_storage_changes if target == "OST0000" else read_data_on_mdt_changes
-
-    def list_changes(margin_seconds):
-        monkeypatch.setattr(neighbors, "TIME_MARGIN_SECONDS", margin_seconds)
-        history = neighbors.NeighborFilter()
-        return [parse_stream(io.BytesIO(stream), history).fids & fids for stream in streams][-1]
-
-    assert len(list_changes(3600)) > FILE_COUNT // 4
-    assert list_changes(0) == expected
-    # A client whose clock is far behind hides no change but that of the times alone.
-    assert expected[:-1] <= list_changes(-(10**6)) <= expected
+    history = NeighborFilter()
+    *_, reported = (parse_stream(io.BytesIO(stream), history).fids & fids for stream in streams)
+    if target == "OST0000":
+        assert expected <= reported and len(reported) > FILE_COUNT // 4
+    else:  # The change of only the times has a record.
+        assert expected[:-1] <= reported <= expected
 
 
 def test_stream_of_an_mdt_is_read_only_after_a_write_to_it(lustre_site):
@@ -127,6 +123,24 @@ def test_stream_of_an_mdt_is_read_only_after_a_write_to_it(lustre_site):
     client.call(client_node.overwrite_data, client.get_path(path), b"hidden by a reset")
     client.run_command("lctl", "set_param", "mds.MDS.mdt_io.stats=clear")
     assert site.get_fid(path) in list_unlogged_changes(site, cursor).fids
+
+
+def test_executing_write_makes_the_state_of_an_mdt_unknown(lustre_site):
+    client, request = lustre_site.client, messages.GetWriteState("MDT0000")
+    path = f"{lustre_site.create_directory()}/file"
+    client.run_command("lfs", "setstripe", *LAYOUTS["MDT0000"].split(), client.get_path(path))
+    client.write_file(path, os.urandom(FILE_BYTES))
+
+    def is_state_known():
+        return "start_time" in lustre_site.source._router.call_target("MDT0000", request)
+
+    wait_until(is_state_known, 60)
+    with client.inject_failure(PAUSE_BULK_FAILURE):
+        client.run_command("lctl", "set_param", "fail_val=20")
+        script = 'dd if=/dev/zero of="$0" bs=4k count=1 conv=notrunc,fsync >/dev/null 2>&1 &'
+        client.run_command("sh", "-c", script, client.get_path(path))
+        wait_until(lambda: not is_state_known(), 15, interval_seconds=1)
+    wait_until(is_state_known, 60)
 
 
 def test_only_the_snapshot_has_raised_call_limits(lustre_site):

@@ -1,9 +1,9 @@
 """Operations on a metadata server: change log users and open files."""
 
+import hashlib
 import re
 import secrets
 import threading
-import time
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
@@ -23,7 +23,7 @@ from fidsync.source.lustre.agent.node import (
     run_tool,
 )
 from fidsync.source.lustre.agent.state import StateService
-from fidsync.source.lustre.messages import ChangelogState, ChangelogUser
+from fidsync.source.lustre.messages import ChangelogState, ChangelogUser, NotMountedError
 
 # An MDT records the union of its own mask and those of its users. OPEN is unnecessary because
 # the OSTs report every changed file.
@@ -36,15 +36,13 @@ _INDEX_PATTERN = re.compile(r"current.index: (\d+)")
 _REPAIR_PATTERN = re.compile(r"^(?:status|latest_start_time|success_count): (.*)", re.MULTILINE)
 _USER_PATTERN = re.compile(r"cl(\d+)(?:-(\S+))?\s+(\d+) \(\d+\)(?: mask=(\S*))?\s*")
 
-# The service that executes the writes, truncations and `fallocate` of Data-on-MDT, and renames.
-_DATA_SERVICE = "mds/MDS/mdt_io"
-_GENERAL_SERVICE = "mds/MDS/mdt"  # Executes the `fallocate` of clients before 2.17. Never idle.
+# The first executes the writes, truncations and `fallocate` of Data-on-MDT. The second executes the
+# `fallocate` of clients before 2.17.
+_WRITE_SERVICES = "mds/MDS/mdt_io", "mds/MDS/mdt"
 _WRITE_COUNTER_PATTERN = re.compile(
     r"^(start_time|ost_write|ost_punch|ost_fallocate) +(\S+)", re.MULTILINE
 )
-_ACTIVE_COUNT_PATTERN = re.compile(r"^ +active: (\d+)", re.MULTILINE)
-_IDLE_POLL_COUNT = 50
-_IDLE_POLL_SECONDS = 0.002
+_WRITE_REQUEST_SUFFIXES = " opc 4", " opc 10", " opc 22"  # The same three, in `req_history`.
 
 
 def parse_changelog_users(text: str) -> tuple[int, dict[str, ChangelogUser]]:
@@ -132,12 +130,12 @@ class MetadataService:
     def get_write_state(self, request: messages.GetWriteState) -> str:
         """A reset of the counters changes their `start_time`. In doubt, the result is random."""
         device_name = self._node.get_device_name(request.target)
-        # The service counts a request when it has ended, and a replay before it is executed.
+        # A service counts a replay before it is executed.
         status = read_parameter(f"mdt/{device_name}/recovery_status")
-        if re.match("status: (COMPLETE|INACTIVE)", status) and _wait_for_idle_service():
-            counters = [_read_write_counters(name) for name in (_DATA_SERVICE, _GENERAL_SERVICE)]
-            if all("start_time" in values for values in counters):
-                return f"{self._read_boot_id(device_name)} {counters}"
+        if re.match("status: (COMPLETE|INACTIVE)", status):
+            states = list(map(_read_service_state, _WRITE_SERVICES))
+            if all(states):
+                return f"{self._read_boot_id(device_name)} {states}"
         return secrets.token_hex()
 
     def list_open_files(self, request: messages.ListOpenFiles) -> BitMap64:
@@ -169,23 +167,22 @@ class MetadataService:
         find_parameter(f"osd-zfs/{self._node.get_device_name(target)}/force_sync").write_text("1")
 
 
-def _read_write_counters(service: str) -> dict[str, str]:
-    return dict(_WRITE_COUNTER_PATTERN.findall(_read_service_parameter(service, "stats")))
+def _read_service_state(service: str) -> str | None:
+    """Identify the finished writes. Return None if one is unfinished, or without debugfs.
 
-
-def _read_service_parameter(service: str, name: str) -> str:
-    """Return an empty string if the parameter is absent, as without debugfs."""
-    return "".join(path.read_text() for path in find_parameters(f"{service}/{name}"))
-
-
-def _wait_for_idle_service() -> bool:
-    """Return whether every request that was executing at the time of the call has ended."""
-    for _ in range(_IDLE_POLL_COUNT):
-        policies = _read_service_parameter(_DATA_SERVICE, "nrs_policies")
-        if set(_ACTIVE_COUNT_PATTERN.findall(policies)) == {"0"}:
-            return True
-        time.sleep(_IDLE_POLL_SECONDS)
-    return False
+    A request is counted after its transaction, and leaves the history after it is counted. So the
+    history must be read first.
+    """
+    try:
+        lines = read_parameter(f"{service}/req_history").splitlines()
+        counters = dict(_WRITE_COUNTER_PATTERN.findall(read_parameter(f"{service}/stats")))
+    except NotMountedError:
+        return None
+    writes = [line for line in lines if line.endswith(_WRITE_REQUEST_SUFFIXES)]
+    if "start_time" not in counters or not all(":Complete:" in line for line in writes):
+        return None
+    sequence_numbers = " ".join(line.partition(":")[0] for line in writes)
+    return f"{counters} {hashlib.sha256(sequence_numbers.encode()).hexdigest()[:16]}"
 
 
 def _get_registration_prefix(consumer: str) -> str:

@@ -28,14 +28,14 @@ _STREAM_MAGIC = 0x2F5BACBAC
 _HAS_SPILL_FLAG = 0x4
 _UNLIMITED_LENGTH = (1 << 64) - 1
 
-# Type, payload length, magic, creation time, GUIDs of the snapshot and of its base.
-_BEGIN_RECORD = struct.Struct("<IIQ8xQ8xQQ")
+# Type, payload length, magic, GUIDs of the snapshot and of its base.
+_BEGIN_RECORD = struct.Struct("<IIQ24xQQ")
 _RECORD = struct.Struct("<I4xQQQ280x")  # Type, object number, and two fields that depend on type.
 _OBJECT_RECORD = struct.Struct("<16xI8xI3xB")  # Object type, bonus length, flags.
 _WRITE_RECORD = struct.Struct("<24xQQ10xB45xQ")  # Offset, size, compression, compressed size.
 
 # Lustre writes a bonus buffer in the fixed order of `__osd_attr_init`, after a header of 8 bytes.
-_ATTRIBUTES = struct.Struct("<IH2xQ64xQ8xQ8xQ")  # Magic, layout, mode, mtime, ctime, crtime.
+_ATTRIBUTES = struct.Struct("<IH2xQ")  # Magic, layout, mode.
 _ATTRIBUTES_MAGIC = 0x2F505A
 _HEADER_SIZE_SHIFT = 10  # Of the header's size in the layout field, in units of 8 bytes.
 
@@ -47,7 +47,6 @@ _MAX_INTERVALS_PER_OBJECT = 100_000
 
 
 class StreamHeader(NamedTuple):
-    creation_time: int  # Of the snapshot, in seconds on its server's clock.
     guid: int
     base_guid: int  # 0 in a full stream.
 
@@ -94,13 +93,9 @@ class StreamObject:
         """Return False also for an unknown bonus layout."""
         if len(self.bonus) < _ATTRIBUTES.size:
             return False
-        magic, layout, mode = _ATTRIBUTES.unpack_from(self.bonus)[:3]
+        magic, layout, mode = _ATTRIBUTES.unpack_from(self.bonus)
         is_known = magic == _ATTRIBUTES_MAGIC and layout >> _HEADER_SIZE_SHIFT == 1
         return bool(is_known and mode & ~0o7777 == stat.S_IFREG)
-
-    def get_latest_time(self) -> int:
-        """Return the latest of mtime, ctime and crtime. Requires `is_regular_file`."""
-        return int(max(_ATTRIBUTES.unpack_from(self.bonus)[3:]))
 
     def add_interval(self, start: int, length: int) -> None:
         end = min(start + length, MAX_OFFSET)

@@ -75,7 +75,8 @@ def _get_object_key(sequence: int, object_id: int) -> tuple[int, int]:
 
 def read_storage_changes(stream: IO[bytes], neighbors: NeighborFilter) -> DataChanges:
     """Parse the stream of an OST."""
-    changes, stream_filter = DataChanges(), neighbors.start_stream(read_header(stream))
+    changes = DataChanges()
+    stream_filter = neighbors.start_stream(read_header(stream), is_metadata=False)
     for item in read_objects(stream, PLAIN_FILE_TYPE):
         if not stream_filter.record_object(item):
             continue
@@ -93,7 +94,8 @@ def read_storage_changes(stream: IO[bytes], neighbors: NeighborFilter) -> DataCh
 
 def read_data_on_mdt_changes(stream: IO[bytes], neighbors: NeighborFilter) -> DataChanges:
     """Parse the stream of an MDT. The data of an inode there has the object ID 0."""
-    changes, stream_filter = DataChanges(), neighbors.start_stream(read_header(stream))
+    changes = DataChanges()
+    stream_filter = neighbors.start_stream(read_header(stream), is_metadata=True)
     for item in read_objects(stream, PLAIN_FILE_TYPE):
         if not _may_have_data(item):
             stream_filter.forget_object(item)
