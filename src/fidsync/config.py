@@ -97,7 +97,7 @@ class LustreCosts(Section, frozen=True):
     """What the simulator's adapter adds to resemble Lustre. See docs/simulator.md."""
 
     slowest_pool_seconds: SecondsOrZero = 5.0
-    unfiltered_stream_count: Annotated[int, msgspec.Meta(ge=0)] = 2
+    filters_neighbors: bool = True
     reads_mdt_streams: bool = False
     call_slot_count: Count = 127
     agent_count: Count = 4

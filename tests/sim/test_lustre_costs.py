@@ -15,10 +15,8 @@ def delays(monkeypatch):
     return delays
 
 
-def test_first_streams_report_the_neighbors_of_written_and_deleted_files(
-    create_file_system, delays
-):
-    file_system = create_file_system(1, 1, lustre_costs={"unfiltered_stream_count": 1})
+def test_neighbors_of_written_and_deleted_files_are_reported_once(create_file_system, delays):
+    file_system = create_file_system(1, 1, lustre_costs={})
     client = file_system.client
     controller = SourceController(file_system.source, ReplicationConfig())
     controller.register_consumer()
@@ -29,7 +27,10 @@ def test_first_streams_report_the_neighbors_of_written_and_deleted_files(
     result = controller.take_cut("second", cut)
     assert result.unlogged_fids == BitMap64(fids[31:70] + fids[71:95])
     client.write_file("/40", b"newer")
-    assert controller.take_cut("third", result.cut).unlogged_fids == BitMap64([fids[40]])
+    result = controller.take_cut("third", result.cut)
+    assert result.unlogged_fids == BitMap64([fids[40]])
+    client.write_file("/10", b"new")
+    assert controller.take_cut("fourth", result.cut).unlogged_fids == BitMap64(fids[:31])
 
 
 def test_inode_reads_wait_for_the_call_slots(create_file_system, delays, monkeypatch):

@@ -113,7 +113,7 @@ class LustreCostSource(SimulatorSource):
         self._plain_shards = self.shards
         self.shards = [cast(Shard, _Shard(shard)) for shard in self.shards]
         self._cut_indexes: list[list[int]] = []  # Of the last two cuts.
-        self._stream_count = 0
+        self._streamed_fids = BitMap64()  # The agents have their digests.
         self._random = random.Random()
 
     def split_fids(self, fids: BitMap64) -> dict[int, BitMap64]:
@@ -161,16 +161,16 @@ class LustreCostSource(SimulatorSource):
     def list_unlogged_changes(self, cursor: bytes | None, snapshot_name: str) -> UnloggedChanges:
         changes = super().list_unlogged_changes(cursor, snapshot_name)
         if cursor and changes.fids is not None:
-            self._stream_count += 1
-            is_filtered = self._stream_count > self.costs.unfiltered_stream_count
-            deleted_fids = BitMap64() if is_filtered else self._list_deleted_fids()
+            deleted_fids = self._list_deleted_fids()
             fids = add_neighbors(changes.fids | deleted_fids, _OBJECTS_PER_BLOCK)
             object_count = len(fids) / len(self._source_config.storage_servers)
             time.sleep(object_count / _STREAM_OBJECTS_PER_SECOND)
             if self.costs.reads_mdt_streams:
                 self.open_snapshot(snapshot_name).list_changed_inodes(cursor)
-            if not is_filtered:
-                changes = replace(changes, fids=changes.fids | (fids - deleted_fids))
+            neighbors = fids - deleted_fids - self._streamed_fids
+            changes = replace(changes, fids=changes.fids | neighbors)
+            if self.costs.filters_neighbors:
+                self._streamed_fids |= fids
         self._wait_for_pools()  # For the bookmarks.
         return changes
 
