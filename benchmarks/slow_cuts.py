@@ -4,8 +4,11 @@ import asyncio
 import contextlib
 import itertools
 import json
+import math
 import multiprocessing
+import os
 import shutil
+import signal
 import sys
 import time
 import tomllib
@@ -36,6 +39,16 @@ from fidsync.sim.server import run_server
 from tests.support.waiting import wait_until
 
 REPLICATION_SETTINGS = tomllib.loads(render_config("lustre", "repository"))["replication"]
+MIN_FREE_MEMORY_GB = 1  # The kernel would kill a simulated server, which only refuses connections.
+
+
+def describe_source(barrier_seconds, mount_seconds, costs):
+    """Return the keys of `[source]` that select the simulator's Lustre profile."""
+    return {
+        "lustre_costs": {"slowest_pool_seconds": barrier_seconds} | costs,
+        "barrier_stops_storage": False,
+        "snapshot_mount_seconds": mount_seconds,
+    }
 
 
 def run_servers(config, names, ready):
@@ -79,14 +92,18 @@ def monitor_space(testbed, summary):
     def take_sample():
         for key, byte_count in [
             ("min_free_memory_GB", psutil.virtual_memory().available),
-            ("min_free_disk_GB", shutil.disk_usage(testbed.directory).free),
+            ("min_free_disk_GB", shutil.disk_usage(testbed.config.repository).free),
         ]:
             summary[key] = min(summary.get(key, byte_count / 1e9), byte_count / 1e9)
+        if summary["min_free_memory_GB"] < MIN_FREE_MEMORY_GB and "aborted" not in summary:
+            summary["aborted"] = "out of memory; lower --rate, or put --repository on a disk"
+            os.kill(os.getpid(), signal.SIGTERM)
 
     try:
         with call_periodically(take_sample, 1):
             yield
     finally:
+        print_cycles(testbed)
         for node in testbed.select_nodes("mds", "link", "sender", "receiver"):
             if node.log_path.exists() and not node.get_pid():
                 print(f"{node.name} has exited:", testbed.read_log(node.name)[-300:])
@@ -101,43 +118,55 @@ def wait_for_next_point(testbed):
     )
 
 
-def summarize_cycles(testbed, start_time):
-    """Print every cut. Return the frozen share of the whole intervals that end after `start_time`.
-
-    A share of a fixed period would depend on whether it has one barrier more than intervals.
-    """
+def list_cycles(testbed):
+    """Return each cut's time, and the seconds of its barrier, to its point and to the next cut."""
     events = [
         event | {"time": datetime.fromisoformat(event["time"]).timestamp()}
         for node in testbed.select_nodes("sender")
+        if node.log_path.exists()
         for event in testbed.read_events(node, "cut taken", "window published")
     ]
     cuts = sorted((e for e in events if e["message"] == "cut taken"), key=lambda e: e["time"])
     publications = {e["snapshot_name"]: e["time"] for e in events if e.get("is_recovery_point")}
-    barrier_sum = interval_sum = 0
-    print("interval/barrier/thaw to complete point, s:", end="")
-    for previous, cut in itertools.pairwise(cuts):
-        interval = (cut["start_monotonic_ns"] - previous["start_monotonic_ns"]) / 1e9
-        barrier = (cut["end_monotonic_ns"] - cut["start_monotonic_ns"]) / 1e9
-        window = publications.get(cut["snapshot_name"], float("nan")) - cut["time"]
-        print(f" {interval:.0f}/{barrier:.1f}/{window:.0f}", end="")
-        if cut["time"] > start_time:
-            barrier_sum, interval_sum = barrier_sum + barrier, interval_sum + interval
-    print()
-    return {
-        "cuts": sum(cut["time"] > start_time for cut in cuts),
-        "frozen_percent": 100 * barrier_sum / interval_sum,
-    }
+    start_times = [cut["start_monotonic_ns"] / 1e9 for cut in cuts]
+    return [
+        (
+            cut["time"],
+            cut["end_monotonic_ns"] / 1e9 - start_time,
+            publications.get(cut["snapshot_name"], math.nan) - cut["time"],
+            next_start_time - start_time,
+        )
+        for cut, (start_time, next_start_time) in zip(
+            cuts, itertools.pairwise([*start_times, math.nan]), strict=True
+        )
+    ]
+
+
+def print_cycles(testbed):
+    cycles = ("{1:.1f}/{2:.0f}/{3:.0f}".format(*cycle) for cycle in list_cycles(testbed))
+    print("barrier/thaw to complete point/interval, s:", *cycles)
+
+
+def summarize_cycles(testbed, start_time):
+    """A share of a fixed period would depend on whether it has one barrier more than intervals."""
+    cycles = [
+        (barrier, interval)
+        for cut_time, barrier, _, interval in list_cycles(testbed)
+        if cut_time >= start_time and not math.isnan(interval)
+    ]
+    barriers, intervals = zip(*cycles, strict=True)
+    return {"cuts": len(cycles), "frozen_percent": 100 * sum(barriers) / sum(intervals)}
 
 
 def measure_cycles(testbed, workload, rate, min_seconds):
     """Measure from one publication under load to another, so that no peak of the age is cut off."""
     with testbed.generate_load(workload, rate) as load, testbed.report_resources() as resources:
         wait_for_next_point(testbed)  # The age before it includes the initial sync.
-        start_time = time.time()
+        start_time = testbed.read_newest_point().cut_time_ns / 1e9
         with testbed.report_timings(), testbed.sample_point_ages() as ages:
             time.sleep(min_seconds)
             wait_for_next_point(testbed)
-        cycles = summarize_cycles(testbed, start_time) | {"seconds": time.time() - start_time}
+        cycles = summarize_cycles(testbed, start_time)
     report = load.wait_for_report()
     assert not report.failed_change_count, report
     return summarize_ages(ages) | summarize_load(report) | cycles | resources
@@ -160,6 +189,7 @@ def run_benchmark(
     storage_processes: int = 4,
     nodes: Annotated[int, typer.Option(help="Senders, and receivers.")] = 2,
     directory: Annotated[Path | None, typer.Option(help="Parent of the cluster.")] = None,
+    repository: Annotated[str | None, typer.Option(help="A directory outside it.")] = None,
 ):
     """The last line is JSON."""
     sys.stdout.reconfigure(line_buffering=True)
@@ -171,11 +201,8 @@ def run_benchmark(
         storage_nodes=storage_nodes,
         senders=nodes,
         receivers=nodes,
-        source_settings={
-            "lustre_costs": {"slowest_pool_seconds": barrier_seconds} | json.loads(costs),
-            "barrier_stops_storage": False,
-            "snapshot_mount_seconds": mount_seconds,
-        },
+        repository=repository,
+        source_settings=describe_source(barrier_seconds, mount_seconds, json.loads(costs)),
     )
     with (
         print_summary() as summary,
