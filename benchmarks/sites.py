@@ -23,7 +23,7 @@ import msgspec
 import tomli_w
 import typer
 
-from benchmarks import capacity, seaweedfs_store
+from benchmarks import capacity, seaweedfs_store, slow_cuts
 from benchmarks.age_log import record_samples, summarize_samples
 from benchmarks.lab import summarize_load
 from benchmarks.seaweedfs_store import BUCKET
@@ -103,6 +103,10 @@ def write_configurations(
     retention: Annotated[float, typer.Option(help="Seconds for which points are kept.")] = 60,
     backlog_cap: int = ReplicationConfig().backlog_cap_records,
     first_port: int = 10_000,
+    lustre: Annotated[
+        tuple[float, float] | None,
+        typer.Option(help="The Lustre profile, with these seconds per barrier and per mount."),
+    ] = None,
 ):
     """Write DIRECTORY/N.toml for each --nodes N. All replicate one source, to separate backups."""
     ports = itertools.count(first_port)
@@ -130,6 +134,8 @@ def write_configurations(
     if base_files:
         base = BaseConfig(base_files, shards, storage_nodes)
         common_settings["source"]["base"] = msgspec.to_builtins(base)
+    if lustre:
+        common_settings["source"] |= slow_cuts.describe_source(*lustre, costs={})
     directory.mkdir(parents=True)
     create_certificates(directory / "tls")
     for count in nodes:
@@ -141,6 +147,8 @@ def write_configurations(
         }
         (path := directory / f"{count}.toml").write_text(tomli_w.dumps(settings))
         Deployment(path).set_retention(retention)
+        if lustre:
+            Deployment(path).update_settings({"replication": slow_cuts.REPLICATION_SETTINGS})
 
 
 @app.command("start")
