@@ -16,7 +16,7 @@ imitate the old adapter, and is no run of the old commit.
 | Compare with the previous snapshot | Exact, but it would retain all overwritten data, and no stream has the old dnodes. |
 | A digest of every object | Exact, but learning all digests takes a full stream, and deletions of old files meet only unknown ones. |
 | Version and ctime alone | Needs a margin for client clocks, within which all neighbors are reported. For a job that changes its recent files, that is all of them. |
-| Digests of the recently changed objects, and version and ctime for the others | Chosen |
+| Digests of the recently changed objects, and version and ctime for the others | Chosen, and [later replaced](../bugs/lustre-filter-gaps.md) because of the gap below |
 
 `ofd_attr_set` keeps the version unless it sets the size, so only a change of times needs the clock. Such a change also has a record, or is
 compared again after the recheck index. It is missed only if the clock is over an hour behind **and** a cut separates the client's two requests.
@@ -62,7 +62,7 @@ records is not filtered.
 We had assumed that `mdt_io` executes every `fallocate`. `osc_fallocate_base` selects its portal only since 2.17 (`84889a19d1`), and ZFS
 punches holes since `bb2d6cf73b`. A hole from an older client therefore changed no counter. The state now has the counters of the service `mdt` too.
 That service is never idle, so such a call is still missed if its thread stalls from its transaction until after the snapshot and the thaw.
-Only mocks test this: the guest has no older client.
+Only mocks test this: the guest has no older client. [The request history](../bugs/lustre-filter-gaps.md) later closed that gap.
 
 The state from before the base's barrier must equal that after the new snapshot. Our first version sent no request to a skipped MDT. Its agent then
 answered "unknown" for the ranges, and an append to a large file with a Data-on-MDT component would have read all of it. The test on Lustre
