@@ -76,6 +76,20 @@ def slice_fids(fids: BitMap64, first_fid: int, last_fid: int) -> BitMap64:
     return fids[start:end] if start < end else BitMap64()
 
 
+def split_fids(fids: BitMap64, part_size: int) -> list[BitMap64]:
+    """Return consecutive parts of `part_size` FIDs. The last can be smaller.
+
+    Halving costs time per container of the bitmap. A slice costs time per FID, and finding its
+    bounds costs time per preceding container.
+    """
+    if (part_count := -(-len(fids) // part_size)) <= 1:
+        (part := fids.copy()).run_optimize()
+        return [part] * part_count
+    first_half = fids.copy()
+    first_half.remove_range(fids[part_count // 2 * part_size], fids.max() + 1)
+    return [*split_fids(first_half, part_size), *split_fids(fids - first_half, part_size)]
+
+
 def default_to_empty() -> BitMap64:
     """Declare a struct field whose default is a new empty set."""
     return msgspec.field(default_factory=BitMap64)

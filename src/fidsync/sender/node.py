@@ -169,6 +169,7 @@ class Sender:
             load=telemetry.get_load(),
             paths=self._config.paths,
             replication=self._config.replication,
+            catch_up=progress.catch_up.estimate_progress() if self._lease.is_held else None,
         )
 
     def _coordinate_once(self) -> None:
@@ -289,7 +290,7 @@ class Sender:
                 self._controls_error = f"{self._node.name} cannot read the controls: {error}"
                 raise
             self._is_paused, self._controls_error = controls.is_paused, None
-            limit = controls.max_bytes_per_second
+            limit = controls.get_limit(time.time())
             self._uplink.queue.max_bytes_per_second = limit and limit / len(self._config.senders)
 
     def _check_coordinator(self) -> None:

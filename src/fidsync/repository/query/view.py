@@ -27,13 +27,13 @@ from fidsync.repository.format.tables import (
     get_block_end,
     get_block_start,
 )
-from fidsync.repository.query.cache import RunCheck, skip_run_check
+from fidsync.repository.query.cache import RunCheck, estimate_cached_bytes, skip_run_check
 from fidsync.repository.query.key_ranges import KeyRanges, select_fids
 from fidsync.repository.query.lookup import lookup_versions
 from fidsync.repository.query.run_set import Tier
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter, Scanner, sort_versions
 
-_MAX_LOADED_TIERS = 2
+_MAX_LOADED_BYTES = 128 << 20  # Of one table.
 _JOINED_BATCH_ROWS = 200_000
 _MAX_OVERLAPPED_RANGE_COUNT = 10_000
 
@@ -73,9 +73,11 @@ class View:
     def load_recent_runs(self, *tables: Table) -> None:
         """Decode the small runs that any large lookup in `tables` will need."""
         for table in tables:
-            for tier in self._run_set.get_table(self._epoch, table).tiers[:_MAX_LOADED_TIERS]:
-                if tier.small_runs:
+            loaded_bytes = 0
+            for tier in self._run_set.get_table(self._epoch, table).tiers:
+                if tier.small_runs and loaded_bytes < _MAX_LOADED_BYTES:
                     self.scanner.small_runs.merge_runs(table, tier.small_runs)
+                    loaded_bytes += sum(map(estimate_cached_bytes, tier.small_runs))
 
     def read_inodes(self, fids: BitMap64) -> pl.DataFrame:
         return self.read_rows(INODES, fids)
@@ -96,11 +98,11 @@ class View:
 
     def read_chunks(self, ranges: pl.DataFrame) -> pl.DataFrame:
         """Return the chunks that overlap one of the `RANGE_SCHEMA` rows."""
-        start = pl.col("offset").cast(pl.UInt64)
-        end = start + pl.col("length").cast(pl.UInt64)
-        ranges = _filter_rows(ranges, ranges["length"].to_numpy() > 0)
-        ranges = ranges.select("fid", start=start, end=end).sort("fid", "start")
-        fids, starts, ends = (column.to_numpy() for column in ranges)
+        fids, starts, lengths = (ranges[name].to_numpy() for name in ("fid", "offset", "length"))
+        order = np.lexsort((starts, fids))
+        order = order[lengths[order] > 0]
+        fids, starts = fids[order], starts[order].astype(np.uint64)
+        ends = starts + lengths[order].astype(np.uint64)
         # The row at offset 0 is always needed, because it can reset the file.
         distinct_fids = drop_duplicates(fids)
         file_starts = fids.searchsorted(distinct_fids)
@@ -115,6 +117,9 @@ class View:
             offsets = chunks["offset"].to_numpy().astype(np.uint64)
             chunk_ends = offsets + chunks["length"].to_numpy().astype(np.uint64)
             return _filter_rows(chunks, (starts[indexes] < chunk_ends) & (offsets < ends[indexes]))
+        start = pl.col("offset").cast(pl.UInt64)
+        end = start + pl.col("length").cast(pl.UInt64)
+        ranges = pl.DataFrame({"fid": fids, "start": starts, "end": ends})
         ranges = ranges.with_columns(pl.col("end").cum_max().over("fid"))
         chunks = chunks.with_columns(start=end - 1)  # Matches the ranges that start before its end.
         chunks = chunks.join_asof(ranges, on="start", by="fid", check_sortedness=False)
@@ -167,6 +172,29 @@ class View:
         )
         rows = table.concat_rows(list(frames)).filter(pl.col("point_id") <= self.point_id)
         return sort_versions(table, rows.unique())
+
+    def read_hints(
+        self, table: Table, ranges: KeyRanges, max_count: int
+    ) -> tuple[pl.DataFrame, bool]:
+        """Like `read_versions`, for a caller that verifies the result, so no run is checked.
+
+        Older tiers are omitted once `max_count` rows have been read. Also return whether none was.
+        """
+        tiers, frames = self._run_set.get_table(self._epoch, table).tiers, []
+        for rows in lookup_versions(
+            self.scanner,
+            table,
+            tiers,
+            ranges,
+            self.point_id,
+            skip_run_check,
+            includes_history=True,
+            merges_small_runs=False,
+        ):
+            frames.append(rows)
+            if (max_count := max_count - rows.height) < 0:
+                break
+        return table.concat_rows(frames), max_count >= 0
 
     def lookup_entries(self, keys: pl.DataFrame) -> pl.DataFrame:
         """Return the entries that have the `parent_fid` and `name` of a row of `keys`."""
@@ -289,11 +317,11 @@ class _VersionResolver:
         reset_ids = np.maximum.reduceat(reset_ids, np.flatnonzero(starts_file))
         reset_ids = reset_ids[np.cumsum(starts_file) - 1]
         self._last_reset = fids[-1], reset_ids[-1]
-        rows = rows.with_columns(pl.Series("resets_file", reset_ids >= 0))
+        rows = _replace_resets(rows, reset_ids >= 0)
         rows = _filter_rows(rows, is_newest & (point_ids >= reset_ids))
         rows = apply_patches(rows) if self._table is CHUNKS else rows
         is_first = rows["resets_file"].to_numpy() & (rows["offset"].to_numpy() == 0)
-        return rows.with_columns(pl.Series("resets_file", is_first))
+        return _replace_resets(rows, is_first)
 
 
 def _extend_to_blocks(start: Key | None, end: Key | None) -> tuple[Key | None, Key | None]:
@@ -310,6 +338,11 @@ def _drop_tombstones(pages: Iterable[pl.DataFrame]) -> Iterator[pl.DataFrame]:
 def _filter_rows(rows: pl.DataFrame, mask: NDArray[np.bool_]) -> pl.DataFrame:
     # A Polars query costs 0.1 ms even on one row, which would dominate a cached lookup.
     return rows if mask.all() else rows[pl.Series(mask.nonzero()[0].astype(np.uint32))]
+
+
+def _replace_resets(rows: pl.DataFrame, values: NDArray[np.bool_]) -> pl.DataFrame:
+    column = pl.Series("resets_file", values)
+    return rows.clone().replace_column(rows.get_column_index(column.name), column)
 
 
 def _combine_frames(frames: Iterable[pl.DataFrame], row_count: int) -> Iterator[pl.DataFrame]:
