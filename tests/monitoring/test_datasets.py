@@ -220,3 +220,16 @@ def test_path_has_the_strictest_objective_of_its_datasets():
     )
     paths = b"/a", b"/a/bc", b"/a/b/c", b"/ab"
     assert [find_objective(path, config) for path in paths] == [600, 600, 9, 300]
+
+
+def test_finding_of_a_later_manifest_answers_a_slower_request(site):
+    paths, repository = [b"/ice"], site.model.repository
+    path_tracker, manifests = tracker.PathTracker(repository), []
+    for _ in range(2):
+        site.advance_time(1)
+        point_id = site.publish("ocean/file")
+        manifests.append((repository.read_manifest(), time.monotonic()))
+        path_tracker.update_findings(*manifests[-1], paths, 0, time.monotonic() + 60)
+    assert (
+        path_tracker.list_findings(*manifests[0], paths)[b"/ice"].report.exact_point_id == point_id
+    )

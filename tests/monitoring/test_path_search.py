@@ -168,6 +168,15 @@ def test_unprotected_path_has_no_exact_point(model):
     assert summarize_paths(model, *states) == [(state, None) for state in states.values()]
 
 
+def test_exclusions_below_a_path_are_reported(model):
+    model.exclude_patterns = ["/ice/*"]
+    add_projects(model)
+    assert [item.has_exclusions for item in search_model(model, b"/ice", b"/ocean")] == [
+        True,
+        False,
+    ]
+
+
 def test_point_that_excluded_a_path_is_not_exact_for_it(model):
     model.exclude_patterns = ["/ice"]
     add_projects(model)

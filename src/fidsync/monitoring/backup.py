@@ -250,7 +250,7 @@ class BackupObserver:
                 link_usage=self._link_usage.get_result(manifest.sequence, deadline),
             )
             search_paths(deadline=deadline or measurement_time + _POLL_WAIT_SECONDS)
-            status = self._add_path_reports(status, manifest, request.paths)
+            status = self._add_path_reports(status, manifest, read_time, request.paths)
         return advance_ages(status, measurement_time)
 
     def _get_path_report(self, request: GetPathReport) -> PathReport:
@@ -263,15 +263,15 @@ class BackupObserver:
         ages = BackupStatus(
             point_age_seconds=age_seconds, partial_point_age_seconds=partial_age_seconds
         )
-        status = advance_ages(self._add_path_reports(ages, manifest, paths), measurement_time)
-        return status.path_reports[request.path]
+        status = self._add_path_reports(ages, manifest, read_time, paths)
+        return advance_ages(status, measurement_time).path_reports[request.path]
 
     def _add_path_reports(
-        self, status: BackupStatus, manifest: Manifest, paths: list[bytes]
+        self, status: BackupStatus, manifest: Manifest, read_time: float, paths: list[bytes]
     ) -> BackupStatus:
         """The ages of the reports are of the same moment as those of `status`."""
-        reports = {}
-        for path, (report, point, _) in self._paths.list_findings(manifest, paths).items():
+        reports, findings = {}, self._paths.list_findings(manifest, read_time, paths)
+        for path, (report, point, _) in findings.items():
             if self._age_tracker.is_age_unknown(point):
                 cause = "a receiver's clock precedes the publication of its point"
                 report = replace(report, state=PathState.UNKNOWN, cause=cause)

@@ -166,6 +166,7 @@ class _PathFacts(msgspec.Struct, frozen=True, kw_only=True):
     exact_age_seconds: float | None = None
     pending_file_count: int | None = None
     pending_bytes: int | None = None
+    has_exclusions: bool = False  # `paths.exclude` can match files below the path.
     pending_paths: list[PendingPath] = []  # Pending ancestors, and then the largest files.
 
 

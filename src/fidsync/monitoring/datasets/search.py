@@ -6,6 +6,7 @@ pending since the newest intact complete point, so its cost does not depend on t
 """
 
 import dataclasses
+import functools
 import stat
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
@@ -32,7 +33,7 @@ from fidsync.monitoring.datasets.lifetimes import (
     select_parent_lifetimes,
 )
 from fidsync.monitoring.model import PathReport, PathState, PendingPath
-from fidsync.patterns import compile_patterns
+from fidsync.patterns import Matcher, compile_patterns
 from fidsync.recovery.search.scanning import (
     PARTITION_ROW_COUNT,
     TableScanner,
@@ -342,7 +343,14 @@ class _Search:
             or is_excluded(point, target.names, target.is_directory)
         ):
             return reject_path(PathState.INEXACT, cause or "it has pending files")
-        report = replace(report, exact_point_id=point.point_id, cause=cause)
+        root_matcher = compile_patterns(point.exclude_patterns)
+        matcher = functools.reduce(Matcher.enter_directory, target.names, root_matcher)
+        report = replace(
+            report,
+            exact_point_id=point.point_id,
+            cause=cause,
+            has_exclusions=target.is_directory and matcher.may_match,
+        )
         return Finding(report, point, target.is_directory)
 
     def _find_cause(self, target: _Target, report: PathReport) -> str | None:

@@ -101,13 +101,16 @@ class PathTracker:
                 if not self._condition.wait(deadline - time.monotonic()):
                     return
 
-    def list_findings(self, manifest: Manifest, paths: Sequence[bytes]) -> dict[bytes, Finding]:
+    def list_findings(
+        self, manifest: Manifest, read_time: float, paths: Sequence[bytes]
+    ) -> dict[bytes, Finding]:
         """Return what is known about `manifest`. Call `update_findings` first."""
         findings, now, point_ids = {}, time.monotonic(), get_point_ids(manifest)
         with self._condition:
             for path in paths:
                 entry = self._entries.get(path) or _Entry()
-                if entry.result and _is_valid(entry.result, manifest, point_ids):
+                is_newer = entry.read_time > read_time  # `manifest` can lack its point.
+                if entry.result and (is_newer or _is_valid(entry.result, manifest, point_ids)):
                     findings[path] = _advance_finding(entry.result.finding, manifest, path)
                     entry.unknown_start_time = None
                     continue
@@ -135,6 +138,7 @@ class PathTracker:
             try:
                 findings = search_paths(self._repository, manifest, entries)
             except ObjectMissingError:  # Nothing pins `manifest`.
+                read_time = time.monotonic()
                 manifest, findings = self._repository.chain.apply_to_newest(
                     lambda newest: search_paths(self._repository, newest, entries)
                 )
