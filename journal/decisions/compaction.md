@@ -18,6 +18,8 @@ same window. Each now has its own test, and all nine are caught.
 
 ## Policy
 
+This section and "Key ranges" describe the leveled policy, which a [tiered one](tiered-compaction.md) has replaced.
+
 Tiers of whole tables were rejected on paper: one merge would take 2 billion rows. Two overlapping
 levels absorb the windows, and sorted levels follow.
 

@@ -65,7 +65,7 @@ The gain of link tasks alone, and that of the pipeline alone, were not separated
 | A set of all stored FIDs in the resume position | Not built. It would be rewritten in each window, and has 250 MB to 4 GB at 2 billion files. |
 | Inferring from a missing inode row that a directory has no entries | Not built. An unreadable inode or a lost run breaks that, and the error would keep deleted files. |
 | Reading a merge's next batch while it writes the last (`experiments/compaction_read_ahead.patch`) | On S3 with 100 ms, write amplification at the end was 1.198 against 1.186, so no more was merged. The largest process had 2,618 against 1,492 MiB; which one was not recorded. Reverted. |
-| Flushing level 1 in the order of keys, not of age | In `experiments/bulk_compaction.py`, a row of 7 windows of 30 runs is merged 1.6 times and moved 1.7 times, against 3.3 and 0.4. With 66 windows it is 5.3 and 2.0, against 7.8 and 1.2. A move still encodes its run, so the gain is at most 20%. |
+| Flushing level 1 in the order of keys, not of age | In a model of the policy, a row of 7 windows of 30 runs is merged 1.6 times and moved 1.7 times, against 3.3 and 0.4. With 66 windows it is 5.3 and 2.0, against 7.8 and 1.2. A move still encodes its run, so the gain is at most 20%. |
 
 ## Wrong guesses
 

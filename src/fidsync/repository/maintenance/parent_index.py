@@ -139,7 +139,7 @@ def _claim_step(repository: Repository, node_index: int | None) -> Manifest | No
 
 
 def _is_compaction_behind(runs: list[Run]) -> bool:
-    """Return whether the unsorted levels have more full runs than compaction ever leaves there."""
+    """Return whether levels 0 and 1 have more full runs than compaction ever leaves there."""
     count = sum(
         run.level < levels.FIRST_SORTED_LEVEL and run.row_count >= levels.RUN_ROWS for run in runs
     )
