@@ -16,7 +16,7 @@ from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.processes import BackgroundProcess, raise_descriptor_limit
-from fidsync.receiver.caching import open_cached_store
+from fidsync.receiver.caching import open_cached_store, start_member_polling
 from fidsync.receiver.leadership import LeaderClient, MergeClient
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
@@ -101,6 +101,7 @@ def _start_background_process(config: Config, node: NodeConfig) -> tuple[Reposit
     pa.set_memory_pool(pa.system_memory_pool())  # The default keeps free pages for each thread.
     peers = Peers(config, node)
     backoff = Backoff(1.0)
+    start_member_polling(config, node, peers)
     while True:
         with contextlib.suppress(FidsyncError):  # The receiver creates it, or reports the error.
             repository = Repository(open_cached_store(config, peers)[0])

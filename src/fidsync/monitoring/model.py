@@ -5,6 +5,8 @@ import pwd
 
 import msgspec
 
+from fidsync.protocol.sender import CatchUpProgress
+
 
 class State(enum.StrEnum):
     OK = enum.auto()
@@ -32,6 +34,7 @@ class AlertName(enum.StrEnum):
     SOURCE_INCONSISTENT = enum.auto()
     CERTIFICATE_EXPIRING = enum.auto()
     REPOSITORY_FILLING = enum.auto()
+    MIRROR_STALE = enum.auto()
     FILES_EXCLUDED = enum.auto()
     PAUSED = enum.auto()
 
@@ -62,6 +65,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_leader: bool = False
     errors: list[str] = []
     activity: str | None = None
+    catch_up: CatchUpProgress | None = None  # Of the coordinator.
     sent_bytes: int | None = None
 
 
@@ -121,6 +125,12 @@ class LinkUsage(msgspec.Struct, frozen=True, kw_only=True):
     sent_interval_seconds: float
 
 
+class MirrorAge(msgspec.Struct, frozen=True):
+    hold_label: str
+    point_id: int | None  # The last that it has equaled; None if it is incomplete or modified.
+    age_seconds: float | None
+
+
 class PointSummary(msgspec.Struct, frozen=True, kw_only=True):
     point_id: int
     cut_time_ns: int
@@ -155,6 +165,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     max_bytes_per_second: float | None
     shards: list[ShardStatus]
     nodes: list[NodeStatus]
+    mirrors: list[MirrorAge] | None = None
     recent_points: list[PointSummary]  # Newest first.
 
 
