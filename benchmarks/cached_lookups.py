@@ -44,6 +44,7 @@ from fidsync.repository.format.manifest import generate_key
 from fidsync.repository.format.runs import RunWriter, encode_run
 from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, TABLES
 from fidsync.repository.maintenance.compaction import CompactionJob, LocalCommitter, MergeRequest
+from fidsync.repository.maintenance.levels import MergeScope
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.factory import open_store
 from fidsync.rpc.client import Client
@@ -275,7 +276,7 @@ class Workload:
             window.runs.append(run)
         window.publish()
         committer = LocalCommitter(repository)
-        while claim := committer.claim_merge(MergeRequest(level_0_only=True)):
+        while claim := committer.claim_merge(MergeRequest(scope=MergeScope.WINDOWS)):
             job = CompactionJob(repository, claim, committer)
             job.execute(lambda rows, _: (rows, 0), threading.Event())
 
