@@ -22,6 +22,7 @@ from fidsync.sim.load.workload import WorkloadSettings
 from fidsync.sim.stats import read_stats
 from tests.support.waiting import wait_until
 
+JOB_COUNT = 1000
 MAX_RATE = 400_000  # Of one load, which is more than the simulator reaches.
 RETAINED_SHARE = 1 / 4  # Of the records.
 SAMPLE_INTERVAL_SECONDS = 0.1
@@ -110,7 +111,9 @@ def run_benchmark(
     """The store has a delay only during a catch-up. The last line is JSON."""
     sys.stdout.reconfigure(line_buffering=True)
     workloads = [
-        WorkloadSettings(root_name=b"jobs-%d" % index, mean_file_bytes=file_size)
+        WorkloadSettings(
+            root_name=b"jobs-%d" % index, job_count=JOB_COUNT, mean_file_bytes=file_size
+        )
         for index in range(trees)
     ]
     options = ClusterOptions(

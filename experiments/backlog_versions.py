@@ -16,7 +16,7 @@ from unittest import mock
 import typer
 from msgspec.structs import replace
 
-from benchmarks.backlog import RETAINED_SHARE, generate_backlog, measure_catch_up
+from benchmarks.backlog import JOB_COUNT, RETAINED_SHARE, generate_backlog, measure_catch_up
 from benchmarks.remote_store import create_remote_testbed
 from fidsync.cluster.topology import ClusterOptions
 from fidsync.control.limiter import BacklogLimiter
@@ -53,7 +53,9 @@ def run_experiment(
 ):
     sys.stdout.reconfigure(line_buffering=True)
     versions = [*["old", "new"] * pairs, "killed"]
-    workloads = [WorkloadSettings(root_name=b"jobs-%d" % index) for index in range(2)]
+    workloads = [
+        WorkloadSettings(root_name=b"jobs-%d" % index, job_count=JOB_COUNT) for index in range(2)
+    ]
     options = ClusterOptions(shards=shards, storage_nodes=shards // 2, workers=workers)
     with create_remote_testbed(directory, options, is_remote=True) as (testbed, proxy):
         proxy.delay_seconds.value, configs = 0, []

@@ -113,12 +113,13 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/backlog.py",
         "2000 --files 200 --trees 1 --delay 0 --shards 2 --storage-nodes 1 --workers 0",
-        "MAX_RATE = 2000",
+        "MAX_RATE = 2000; JOB_COUNT = 4",
     ),
     Invocation("benchmarks/coordinator_load.py", "--records 1600000 --files 80000 --shards 2"),
     Invocation(
         "experiments/backlog_versions.py",
         "{} --records 2000 --files 200 --pairs 0 --kill 0 --shards 2 --workers 0",
+        "benchmarks.backlog.MAX_RATE = 2000; benchmarks.backlog.JOB_COUNT = 4",
     ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
