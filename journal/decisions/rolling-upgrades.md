@@ -17,6 +17,9 @@ Three checks keep a mistake from becoming a wrong answer:
 | A receiver that has read a finalized manifest refuses older callers. | An old sender could take the lease and keep it. Refused, it fails its own check and yields. |
 | Finalization sends each node a `Ping` that needs the new version, and reads each mirror's record. | The operator has missed a host. |
 
+A receiver that does not lead learns of the finalization from the first request for the manifest. An old sender can therefore log one
+malformed reply to that read before it is refused.
+
 Mounts, dashboards and scheduled commands are not registered anywhere. If one is missed, it fails with "upgrade fidsync".
 
 ## Options

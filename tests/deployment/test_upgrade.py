@@ -80,6 +80,11 @@ def test_upgrade_and_rollback_under_load(create_cluster, next_release, tmp_path)
         output = run_block("Rolling upgrade", 2, next_release, expected_exit_code=3)
         assert [name for name in names if name in output] == ["sender1"]
         assert "start the mirror" in output
+        settings, outdated_path = read_settings(cluster.config_path), tmp_path / "outdated.toml"
+        outdated_path.write_text(tomli_w.dumps(settings | {"senders": settings["senders"][:1]}))
+        arguments = "finalize-upgrade", "-c", outdated_path, "--dry-run"
+        result = run_fidsync(*arguments, env=select_release(next_release), expected_exit_code=3)
+        assert "sender1" in result.stdout
         switch_hosts(names[-1:], next_release)
         update_mirror(next_release)
         assert "is not finalized" in cluster.run("check", env=select_release(next_release)).stdout

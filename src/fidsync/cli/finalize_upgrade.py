@@ -7,7 +7,7 @@ import typer
 from fidsync.cli.options import ConfigOption
 from fidsync.cli.output import ExitCode, print_line, print_table
 from fidsync.config import load_config
-from fidsync.deployment.upgrade import finalize_upgrade, find_obstacles
+from fidsync.deployment.upgrade import finalize_upgrade, list_obstacles
 from fidsync.repository.format.finalization import get_finalized_version
 from fidsync.repository.repository import Repository
 from fidsync.rpc.versions import PROTOCOL_VERSIONS
@@ -32,8 +32,8 @@ def run_command(
         if not (dry_run or is_confirmed):  # Before the test, which a long wait would outdate.
             question = "No host can return to an earlier release afterwards. Finalize?"
             typer.confirm(question, abort=True, err=True)
-        if obstacles := find_obstacles(config, repository):
-            print_table(["NAME", "OBSTACLE"], obstacles.items())
+        if obstacles := list_obstacles(config, repository):
+            print_table(["NAME", "OBSTACLE"], obstacles)
             print_line(f"The repository stays at protocol version {old_version}.")
             raise typer.Exit(ExitCode.PROBLEM_FOUND)
         if dry_run:
