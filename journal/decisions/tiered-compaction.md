@@ -77,6 +77,21 @@ Merges wrote about twice as much in the same time, but only one run had ended th
 Dividing by server has a price. A task's range is 8 times as wide, so more runs of level 0 overlap, and its directories have more owners. Their lookups were 3 to 7 times as slow; which of the changes caused that was not separated.
 
 
+### Ordinary windows
+
+`python -m benchmarks.repository_scale --rows 24000000 --windows 150 --windows-per-second 1.5 --nodes 2` has no merge processes. It published 150,000 rows/s into 8 million files, on 4 busy cores.
+One verified run each. The new version also had a new read path.
+
+| | Leveled | Tiered |
+|---|---|---|
+| Merges per published row | 5.6 | 2.7 |
+| Published rows per CPU-second of maintenance | 50,000 | 97,000 |
+| Idle after the last window (s) | 73 | 25 |
+| Peak memory (MiB) | 821 | 770 |
+| Then: first lookup of a process; one window's inodes; 500 scattered ones (ms) | 22; 355; 38 | 90; 643; 43 |
+
+The slower lookups are not explained. The runs that remained in level 0, the read path and the load of the machine all differed.
+
 ## Memory
 
 Four threads of one process merged level 0 of 10 million files on MinIO for 15 s. One run each, on 4 shared cores.
