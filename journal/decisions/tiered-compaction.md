@@ -90,7 +90,15 @@ One verified run each. The new version also had a new read path.
 | Peak memory (MiB) | 821 | 770 |
 | Then: first lookup of a process; one window's inodes; 500 scattered ones (ms) | 22; 355; 38 | 90; 643; 43 |
 
-The slower lookups are not explained. The runs that remained in level 0, the read path and the load of the machine all differed.
+A second pair had the same read path, and ran at the same time on two cores each: 4 million files, and 96 windows at 100,000 rows/s.
+
+| | Leveled | Tiered, in three runs |
+|---|---|---|
+| Merges per published row | 2.6 | 3.8 in each |
+| Published rows per CPU-second of maintenance | 105,000 | 72,000; 75,000; 76,000 |
+| First lookup; one window's inodes; 500 scattered ones (ms) | 98; 492; 43 | 25 to 74; 473 to 529; 32 to 42 |
+
+So the policy did not slow the lookups. But **on this small table it merged more**. Both runs are short, and one merge of the whole table is about 0.7 per published row, so neither pair shows an equilibrium.
 
 ## Memory
 
