@@ -30,6 +30,7 @@ SLOW_TEST_PREFIXES = (
     "tests/deployment/test_second_site.py",
     "tests/test_backup_site.py",
     "tests/test_runbook.py",
+    "tests/test_reload.py",
     "tests/cli/",
     "tests/monitoring/",
     "tests/sender/",

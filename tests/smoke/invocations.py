@@ -39,6 +39,11 @@ INVOCATIONS = [
         " && measure {} --repeats 1 && measure {} name-rare --repeats 1 --delay-seconds 0",
     ),
     Invocation(
+        "benchmarks/datasets.py",
+        "status --delay 0 --burst-files 100 --objective 10 --repeats 1 --directory {}"
+        " && search {} --files 4000 --pending-files 100",
+    ),
+    Invocation(
         "benchmarks/verification.py",
         "--files 200 --hosts 1 --host-cores 1 --storage-nodes 2 --nodes 1 --workers 0 --rate 50 "
         "--duration 1",
@@ -63,6 +68,7 @@ INVOCATIONS = [
     Invocation(
         "benchmarks/node_faults.py", "hung --role receiver --files 200 --rate 100 --duration 1"
     ),
+    Invocation("benchmarks/reload.py", "--files 200 --rate 100 --rounds 1 --workers 0"),
     Invocation("benchmarks/pack_sizes.py", "--gigabytes 0.03 --delay 0 --workers 0"),
     Invocation(
         "benchmarks/cached_lookups.py",
@@ -110,6 +116,10 @@ INVOCATIONS = [
         "MAX_RATE = 2000",
     ),
     Invocation("benchmarks/coordinator_load.py", "--records 1600000 --files 80000 --shards 2"),
+    Invocation(
+        "experiments/backlog_versions.py",
+        "{} --records 2000 --files 200 --pairs 0 --kill 0 --shards 2 --workers 0",
+    ),
     Invocation("benchmarks/folding.py", "--records 10000 --files 200 --shards 1", SMALL_SEGMENTS),
     Invocation(
         "benchmarks/monitoring.py",

@@ -2,14 +2,14 @@
 
 import contextlib
 import functools
-import threading
 import time
 
 import pyarrow as pa
 
 from fidsync.background import Backoff, ErrorReporter, ErrorSet, start_loop, start_thread
 from fidsync.cli.options import ConfigOption, NameOption
-from fidsync.config import Config, NodeConfig, find_node, load_config
+from fidsync.config import Config, NodeConfig, load_config
+from fidsync.control.running_config import RunningConfig
 from fidsync.errors import FidsyncError
 from fidsync.memory import retain_freed_buffers
 from fidsync.monitoring.backup import BackupObserver
@@ -17,11 +17,10 @@ from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
 from fidsync.processes import BackgroundProcess, raise_descriptor_limit
 from fidsync.receiver.caching import open_cached_store, start_member_polling
-from fidsync.receiver.leadership import LeaderClient, MergeClient
+from fidsync.receiver.maintenance import maintain_repository, merge_runs
 from fidsync.receiver.node import Receiver
 from fidsync.receiver.peers import Peers
 from fidsync.receiver.worker import ReceiverState, WorkerReport, assign_lanes, serve_requests
-from fidsync.repository.maintenance.runner import run_maintenance, run_merges
 from fidsync.repository.query.scanner import RECEIVER_ROW_CACHE_BYTES
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.encrypted import EncryptedStore
@@ -37,7 +36,8 @@ _MAX_SLOT_CHECK_INTERVAL_SECONDS = 60.0
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
     """Run a receiver at the backup site, in the foreground. It is safe to kill at any time."""
     config = load_config(config_path)
-    node = find_node(config.receivers, name)
+    running = RunningConfig(config_path, config, "receiver", name)
+    node = running.node
     configure_logging(name)
     raise_descriptor_limit()  # Each worker of each sender has its own connections.
     maintenance = BackgroundProcess(
@@ -53,7 +53,8 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     )
     reduce_thread_switch_interval()
     receiver = Receiver(config, node, workers)
-    handlers = start_monitoring(config, node, lambda: receiver.leadership.maintenance_totals)
+    running.add_listener(receiver.apply_config)
+    handlers = start_monitoring(running, lambda: receiver.leadership.maintenance_totals)
     observer = BackupObserver(receiver.repository, lambda: receiver.leadership.is_leader)
 
     def supervise_maintenance(report_error: ErrorReporter) -> None:
@@ -64,7 +65,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
             start_thread(functools.partial(process.supervise_process, report))
         maintenance.supervise_process(functools.partial(errors.set_error, ""))
 
-    receiver.run({**handlers, **observer.handlers}, supervise_maintenance)
+    receiver.run({**running.handlers, **handlers, **observer.handlers}, supervise_maintenance)
 
 
 def _start_slot_repair(receiver: Receiver, errors: ErrorSet) -> None:
@@ -114,21 +115,8 @@ def _start_background_process(config: Config, node: NodeConfig) -> tuple[Reposit
 
 
 def _merge_runs(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
-    repository, peers = _start_background_process(config, node)
-    run_merges(repository, threading.Event(), report_error, MergeClient(repository, peers))
+    merge_runs(*_start_background_process(config, node), report_error)
 
 
 def _maintain_repository(config: Config, node: NodeConfig, report_error: ErrorReporter) -> None:
-    repository, peers = _start_background_process(config, node)
-    leader = LeaderClient(repository, peers)
-    run_maintenance(
-        repository,
-        config.retention,
-        peers.own_index,
-        len(config.receivers),
-        threading.Event(),
-        report_error,
-        leader.poll_leadership,
-        leader,
-        config.scrub,
-    )
+    maintain_repository(*_start_background_process(config, node), report_error)

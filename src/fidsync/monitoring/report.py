@@ -5,10 +5,18 @@ from collections.abc import Iterator
 from rich import filesize
 from rich.text import Text
 
+from fidsync.hosts import fold_hosts, fold_messages
 from fidsync.monitoring.bottleneck import format_bottleneck
+from fidsync.monitoring.datasets.evaluation import (
+    describe_exact_point,
+    describe_path,
+    describe_pending,
+)
 from fidsync.monitoring.mirrors import format_mirror
 from fidsync.monitoring.model import (
     NodeStatus,
+    PathState,
+    PathStatus,
     State,
     Status,
     SyncProgress,
@@ -24,21 +32,44 @@ _STATE_STYLES = {
     State.PAUSED: "yellow",
     State.PROMOTED: "yellow",
 }
+_PATH_STYLES = {PathState.OK: "green", PathState.INEXACT: "yellow", PathState.UNKNOWN: "yellow"}
 
 
-def format_status(status: Status) -> Text:
-    lines = (Text(escape_text(line), style) for line, style in _generate_lines(status))
-    return Text("\n").join(lines)
+def format_status(status: Status | PathStatus) -> Text:
+    lines = _generate_lines(status) if isinstance(status, Status) else _generate_path_lines(status)
+    return Text("\n").join(Text(escape_text(line), style) for line, style in lines)
+
+
+def _generate_path_lines(status: PathStatus) -> Iterator[tuple[str, str]]:
+    yield f"State:           {status.state}", _PATH_STYLES.get(status.state, "red")
+    fields = {
+        "Path": escape_text(status.path),
+        "Exact": None if status.exact_age_seconds is None else describe_exact_point(status),
+        "Cause": status.cause,
+        "Pending": describe_pending(status),
+    }
+    yield from ((f"{label + ':':17}{value}", "") for label, value in fields.items() if value)
+    for item in status.pending_paths:
+        yield (
+            f"{filesize.decimal(item.byte_count):>15}  {escape_text(item.path)} ({item.reason})",
+            "",
+        )
 
 
 def _generate_lines(status: Status) -> Iterator[tuple[str, str]]:
     yield f"State:           {status.state}", _STATE_STYLES.get(status.state, "red")
     for label, value in _list_fields(status):
         yield f"{label + ':':17}{value}", ""
+    if status.datasets:
+        yield "Datasets:", "bold"
+    name_width = max((len(dataset.name) for dataset in status.datasets), default=0)
+    for dataset in status.datasets:
+        line = f"  {dataset.name:{name_width}}  {dataset.state:8}  {describe_path(dataset)}"
+        yield line, "" if dataset.state is PathState.OK else _PATH_STYLES.get(dataset.state, "red")
     if status.alerts:
         yield "Alerts:", "bold"
-    for alert in status.alerts:
-        yield f"  {alert.name}: {alert.message}", "yellow"
+    for name, message in _fold_alerts(status):
+        yield f"  {name}: {message}", "yellow"
     if usage := status.link_usage:
         interval = format_duration(usage.sent_interval_seconds)
         yield from _generate_usage_lines("Most pending data", usage.pending)
@@ -49,6 +80,16 @@ def _generate_lines(status: Status) -> Iterator[tuple[str, str]]:
         count = "-" if subtree.change_count is None else f"{subtree.change_count:,}"
         suffix = " (recursive)" if subtree.is_recursive else ""
         yield f"{count:>15}  {escape_text(subtree.path)}{suffix}", ""
+
+
+def _fold_alerts(status: Status) -> Iterator[tuple[str, str]]:
+    """Nodes with the same alert share a line."""
+    node_names = {node.name for node in status.nodes}
+    for name in dict.fromkeys(alert.name for alert in status.alerts):
+        parts = [alert.message.partition(": ") for alert in status.alerts if alert.name == name]
+        yield from ((name, "".join(items)) for items in parts if items[0] not in node_names)
+        messages = [(subject, text) for subject, _, text in parts if subject in node_names]
+        yield from ((name, ": ".join(items)) for items in fold_messages(messages))
 
 
 def _generate_usage_lines(title: str, usage: Usage) -> Iterator[tuple[str, str]]:
@@ -88,10 +129,12 @@ def _list_fields(status: Status) -> Iterator[tuple[str, str]]:
     for mirror in status.mirrors or []:
         yield "Mirror", format_mirror(mirror)
     if status.unreachable_servers:
-        yield "Servers down", ", ".join(status.unreachable_servers)
+        yield "Servers down", fold_hosts(status.unreachable_servers)
     for role in ("sender", "receiver"):
-        nodes = ", ".join(_format_node(node) for node in status.nodes if node.role == role)
-        yield f"{role.title()}s", nodes or "none"
+        notes = [(node.name, _describe_node(node)) for node in status.nodes if node.role == role]
+        yield f"{role.title()}s", ", ".join(map("".join, fold_messages(notes))) or "none"
+    if versions := [(node.name, node.version) for node in status.nodes if node.version]:
+        yield "Versions", "; ".join(f"{text} on {names}" for names, text in fold_messages(versions))
 
 
 def _format_pending(status: Status) -> str:
@@ -128,9 +171,9 @@ def _format_progress(progress: SyncProgress) -> str:
     return f"{progress.reason}: {amounts}{_format_time_left(progress.estimated_seconds_left)}"
 
 
-def _format_node(node: NodeStatus) -> str:
+def _describe_node(node: NodeStatus) -> str:
     if not node.is_reachable:
-        return f"{node.name} (unreachable)"
+        return " (unreachable)"
     if node.is_coordinator:
-        return f"{node.name} (coordinator{f': {node.activity}' if node.activity else ''})"
-    return f"{node.name} (leader)" if node.is_leader else node.name
+        return f" (coordinator{f': {node.activity}' if node.activity else ''})"
+    return " (leader)" if node.is_leader else ""

@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+import pyarrow as pa
+
 from fidsync import telemetry, tracing
 from fidsync.background import start_thread
 from fidsync.config import Config, NodeConfig
@@ -48,6 +50,7 @@ class ReceiverState(NamedTuple):
 
 class RequestServer:
     def __init__(self, config: Config, peers: Peers) -> None:
+        pa.set_memory_pool(pa.system_memory_pool())  # The default keeps pages for each thread.
         store, self.cache = open_cached_store(config, peers)
         self.repository = Repository(store, BatchingChain)
         self.repository.scanner.resize_row_cache(RECEIVER_ROW_CACHE_BYTES)
@@ -108,7 +111,7 @@ def assign_lanes(worker_count: int) -> list[Lane]:
 def serve_requests(
     config: Config, node: NodeConfig, channel: WorkerChannel[WorkerReport, ReceiverState]
 ) -> None:
-    server = RequestServer(config, Peers(config, node))
+    server = RequestServer(config, peers := Peers(config, node))
     handlers: dict[type, Callable[[Any], object]] = {
         request_type: functools.partial(server.execute_request, handler)
         for request_type, handler in combine_lookups(HANDLERS).items()
@@ -119,5 +122,10 @@ def serve_requests(
         if channel.lane is Lane.TASK:
             start_thread(load_newest_base, server.repository)
     channel.serve_requests(
-        node.address, config.backup_tls, handlers, server.create_report, server.apply_state
+        node.address,
+        config.backup_tls,
+        handlers,
+        server.create_report,
+        server.apply_state,
+        lambda new_config: peers.set_receivers(new_config.receivers),
     )

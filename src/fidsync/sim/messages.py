@@ -287,10 +287,19 @@ class RelayReply(msgspec.Struct):
 
 
 class RelayRequest(Request[RelayReply]):
-    """Sends `request` to other storage servers."""
+    """Sends `request` to other servers of the same role."""
 
     server_ids: list[int]
-    request: FreezeAndSnapshot | Thaw | CheckGeneration | ListSnapshots | DestroySnapshot | GetStats
+    request: (
+        Freeze
+        | CreateSnapshot
+        | Thaw
+        | FreezeAndSnapshot
+        | CheckGeneration
+        | ListSnapshots
+        | DestroySnapshot
+        | GetStats
+    )
 
 
 class EvictClient(Request[None]):
