@@ -171,6 +171,7 @@ Each entry gives a bug, its cause and its fix.
 - [A restore dropped erasure coding](lustre-erasure-coding.md)
 - [`fidsync exclude` could not work on Lustre](lustre-exclude.md)
 - [A failback lost the FID of a symlink, and of a long path](lustre-failback-fids.md)
+- [Two changes that the stream filters could miss](lustre-filter-gaps.md)
 - [A foreign directory stopped all points](lustre-foreign-directory.md)
 - [An OST that missed the first cut was streamed in full](lustre-full-stream.md)
 - [Limits that only Lustre can remove](lustre-inherent-limits.md)
@@ -206,6 +207,7 @@ Each entry gives a bug, its cause and its fix.
 - [The rsync procedure could not end after a pre-copy](no-copy-after-a-pre-copy.md)
 - [From 128 automatic holds on, no mass change got one](no-hold-at-the-limit.md)
 - [An interrupted mirror accepted an older image](older-image-during-update.md)
+- [A restore skipped the newest exact point of a name](older-link-hid-an-exact-point.md)
 - [A mirror that release 0.2 had promoted was not recognized after renames](older-mirror-with-renamed-entries.md)
 - [A stopped worker kept the other processes of its dead node alive](orphans-of-a-stopped-worker.md)
 - [An outage outlasted the point before a mass overwrite](outage-outlasted-base-of-a-counter.md)

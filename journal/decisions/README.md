@@ -36,6 +36,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Barriers and tasks on 400 storage servers](storage-fan-out.md)
 - [Neighbors, MDT streams and call limits on Lustre](lustre-costs.md)
 - [The size of packs for bulk data](pack-sizes.md)
+- [Only the cut and the scan overlap the previous window](overlap.md)
 
 ## Repository
 
@@ -52,6 +53,9 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Moving a repository](seeding.md)
 - [Hedged requests](hedged-requests.md)
 - [Overwrites: patches, and lookup blocks without history](overwrites.md)
+- [Monthly points end in UTC, and bandwidth periods name their time zone](calendar-periods.md)
+- [Lookups without rounds to other hosts](lookup-rounds.md)
+- [Runs are merged with others of their density](tiered-compaction.md)
 
 ## Recovery and monitoring
 
@@ -65,6 +69,9 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Estimating the time left](sync-estimate.md)
 - [Detecting mass deletion and overwriting](mass-changes.md)
 - [Speed of the mount](mount-speed.md)
+- [Events as objects outside the manifest](events.md)
+- [A mirror's age comes from a record that changes only with its point](mirror-monitoring.md)
+- [Rolling upgrades: one version number, finalized in the repository](rolling-upgrades.md)
 
 ## Lustre
 

@@ -16,6 +16,8 @@ Each entry gives a run or a check, its method and what it found.
 - [The window on separate machines, after steps 4 to 6](window-steps-4-to-6.md)
 - [Nine suspected mismatches at the lab's size](lustre-at-scale.md)
 - [200 million files on separate machines](200-million-files.md)
+- [Faults at full size](faults-at-full-size.md)
+- [Small files on 64 shards](small-files-on-64-shards.md)
 
 ## Checks
 
