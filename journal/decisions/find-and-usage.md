@@ -58,9 +58,32 @@ At 480ce9d, on 8 of 32 idle cores, three runs each. [The manual](../../docs/sear
 `usage` then got ranges of half the size. With 8 threads on 2 shared cores it has 1,401 MiB. Its time on 8 cores was not measured again, and may be
 higher: that run took 146 CPU-s, against 104 with 2 threads and the larger ranges.
 
+## Second round
+
+On one core, `usage` held the GIL for about a fifth of its time, which explains the 5 busy cores. That time was spread over the calls that each range makes.
+
+| Step, among 10 million files on 2 loaded cores, one run each | Before | After |
+|---|---|---|
+| `usage`: no names of inodes with one parent, a merge sort, sums of adjacent rows before the hash, and the assignment to directories in threads. Not timed singly. | 28.1 CPU-s | 22.7 CPU-s |
+| `usage` with 8 threads: ranges of 300,000 rows instead of 200,000 | 29.4 CPU-s, 917 MiB | 23.4 CPU-s, 1,089 MiB |
+| The same with 400,000 rows, which was not kept | | 25.4 CPU-s, 1,268 MiB |
+| `find` with 1,100 matches on S3: filters of the upper levels | 19,900 block reads, 21.6 s | 10,900 block reads, 22.1 s |
+| The scan continues during the lookups | 22.1 s | 20.3 s |
+
+The first step did not lower the time with the GIL, and `numpy.add.reduceat` raised it. Worker processes were rejected again, without building them: one
+process with one thread already has 516 MiB. Not confirming the single hint of a directory would save `find` a quarter of its reads, but could print a path that the backup lacks.
+
+44602d6 and 560e58c, alternately on 8 idle cores, among 50 million files. The benchmarks of datasets ran on other cores beside the second.
+
+| Case | Target | Before | After |
+|---|---|---|---|
+| `usage` | 15 s, 2 GiB | 22.0, 20.4, 22.1 s; 95 to 102 CPU-s; 1,536 MiB | 14.9, 15.5, 16.1 s; 67 to 70 CPU-s; 1,584 MiB. **The time is missed** in two of three runs. |
+| `find`, 2,000 matches, on S3 | 16.7 s | 19.2, 18.7, 18.6 s | 15.9, 15.5, 16.2 s |
+| The same in a directory | 5 s | 5.7, 4.8, 4.5 s | 4.8, 5.1, 4.5 s |
+
 ## What stands in the way
 
-- `usage` kept only 5 of 8 cores busy. What the threads waited for was not measured. On one core, reading the three tables was about 40% of its time.
-- On S3, the 2,000 matches add 16 s. Their ancestors are looked up level by level, a block at a time, while the scan waits.
+- `usage` keeps only 4.4 of 8 cores busy. The GIL is the probable cause, but it was measured only on one core.
+- On S3, the 2,000 matches add about 8 s. Their ancestors take about 14 rounds for each batch, and the last batch follows the scan.
 - A search with millions of matches is bound by one thread, which looks up the links of their directories. 1 million matches among 10 million files took 31 to 37 s on 2 cores. Each batch also reads the `inodes` row groups of its files again.
 - `diff` still uses the lookups of `View`, and holds all changes below `--path` in memory to sort them. On S3 with 100 ms, a subtree at depth 8 took 69 s among 10 million files, before the second step above, which does not change its lookups.
