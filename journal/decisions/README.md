@@ -72,6 +72,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Events as objects outside the manifest](events.md)
 - [A mirror's age comes from a record that changes only with its point](mirror-monitoring.md)
 - [Rolling upgrades: one version number, finalized in the repository](rolling-upgrades.md)
+- [The exact age of datasets](datasets.md)
 
 ## Lustre
 
