@@ -141,11 +141,11 @@ def test_source_server_is_added_and_retired(create_cluster, name, option):
     cluster = create_cluster(senders=2, workers=1)
     history = History(RunningStatusReader(cluster.config_path, 1))
 
+    old_ids = list_process_ids(cluster, "sender0", "sender1", "receiver0")
+    start_added_server(cluster, name, **{option: 3})
+    cluster.run("sim", "drain", "--name", name)  # Before the load, because it must stay empty.
+    assert reload_nodes(cluster)["receiver0"] == "unchanged"
     with run_under_load(cluster):
-        old_ids = list_process_ids(cluster, "sender0", "sender1", "receiver0")
-        start_added_server(cluster, name, **{option: 3})
-        cluster.run("sim", "drain", "--name", name)  # It must stay empty.
-        assert reload_nodes(cluster)["receiver0"] == "unchanged"
         history.take_sample()
         cluster.run("sync")
         cluster.run("sim", "drain", "--retire", "--name", name)

@@ -21,4 +21,4 @@ The alert is raised during a rolling restart. Each reply has the patterns.
 
 ## Tests
 
-`test_senders_with_different_settings_are_an_error` in `tests/monitoring/test_status.py`
+`test_paused_node_that_missed_the_reload_is_reported_by_its_peers` in `tests/test_reload.py`. [The reload](../decisions/reload.md) has since replaced the comparison.

@@ -70,6 +70,6 @@ Not measured: 40,000 changes/s, S3, retiring a server, and Lustre.
 
 ## Host lists
 
-ClusterShell stores every number of a range, and the union of two ranges of 9,000 by 9,000 did not end within
+ClusterShell stores every number of a range, and the union of two ranges of 9,000 by 9,000 did not end in
 10 minutes. The size is therefore bounded from the text first. Its groups run commands, whose results can differ between hosts, so they are disabled.
 Its import takes 50 ms, and happens only if a list is read or folded.
