@@ -66,7 +66,9 @@ The command took 2.0 to 4.3 s there. No cut is possible from a server's joining 
 is followed by a window without records. An earlier round with 20,000 files and 1,000 changes/s had at most 4.7 s. A longer
 run of that size was ended by its time limit before the verification, with at most 5.3 s until then.
 
-Not measured: 40,000 changes/s, S3, retiring a server, and Lustre.
+One round with `--remote --files 2000 --rate 200` had at most 4.4 s, and passed the verification.
+
+Not measured: 40,000 changes/s, retiring a server, and Lustre.
 
 ## Host lists
 
