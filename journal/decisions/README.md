@@ -37,6 +37,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Neighbors, MDT streams and call limits on Lustre](lustre-costs.md)
 - [The size of packs for bulk data](pack-sizes.md)
 - [Only the cut and the scan overlap the previous window](overlap.md)
+- [A catch-up stays one window, whose steps are streamed](slices.md)
 
 ## Repository
 
@@ -73,6 +74,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [A mirror's age comes from a record that changes only with its point](mirror-monitoring.md)
 - [Rolling upgrades: one version number, finalized in the repository](rolling-upgrades.md)
 - [The exact age of datasets](datasets.md)
+- [Each node reloads the file on its own host](reload.md)
 
 ## Lustre
 
