@@ -11,6 +11,7 @@ from typing import Annotated, Any, TypeVar
 import msgspec
 
 from fidsync.errors import ConfigurationError
+from fidsync.hosts import expand_hosts
 from fidsync.patterns import validate_patterns
 from fidsync.shards import format_shard_name
 from fidsync.text import parse_duration
@@ -32,12 +33,23 @@ _EXPLANATIONS = {
     " - at `$.source.type`": '; expected "lustre" or "simulator" - at `$.source.type`',
 }
 
+CONFIG_VARIABLE = "FIDSYNC_CONFIG"
 KEY_FILE_VARIABLE = "FIDSYNC_KEY_FILE"
 MAX_BASE_FILE_COUNT = 10_000_000_000
+MAX_DATASET_COUNT = 1000
 ADDRESS_KEYS = ("address", "listen_address", "metrics_address")
 
+# The lists of nodes, each with the port of a table that has `hosts`.
+_DEFAULT_PORTS = {
+    "metadata_servers": 7100,
+    "storage_servers": 7200,
+    "agents": 7300,
+    "senders": 7400,
+    "receivers": 7500,
+}
+
 # A relative value of these keys starts at the directory of the configuration file.
-_PATH_KEYS = {
+PATH_KEYS = {
     "repository",
     "ca_file",
     "certificate_file",
@@ -97,7 +109,7 @@ class LustreCosts(Section, frozen=True):
     """What the simulator's adapter adds to resemble Lustre. See docs/simulator.md."""
 
     slowest_pool_seconds: SecondsOrZero = 5.0
-    unfiltered_stream_count: Annotated[int, msgspec.Meta(ge=0)] = 2
+    filters_neighbors: bool = True
     reads_mdt_streams: bool = False
     call_slot_count: Count = 127
     agent_count: Count = 4
@@ -215,6 +227,18 @@ class MonitoringConfig(Section, frozen=True):
             raise ConfigurationError("webhook_url must not contain a user name or a password")
 
 
+class DatasetConfig(Section, frozen=True):
+    name: Annotated[str, msgspec.Meta(min_length=1, max_length=100)]
+    path: Annotated[str, msgspec.Meta(max_length=4096)]  # Within the source.
+    max_age_seconds: Seconds | None = None  # By default, `monitoring.max_point_age_seconds`.
+
+    def __post_init__(self) -> None:
+        if not self.name.isprintable():
+            raise ConfigurationError(f"dataset name {self.name!r} has an unprintable character")
+        if not self.path.startswith("/") or ".." in self.path.split("/"):
+            raise ConfigurationError(f"dataset path {self.path!r} must be absolute, without `..`")
+
+
 class Config(Section, frozen=True):
     repository: str
     source: SimulatorConfig | LustreConfig
@@ -229,8 +253,12 @@ class Config(Section, frozen=True):
     retention: RetentionConfig = RetentionConfig()
     scrub: ScrubConfig = ScrubConfig()
     monitoring: MonitoringConfig = MonitoringConfig()
+    datasets: Annotated[list[DatasetConfig], msgspec.Meta(max_length=MAX_DATASET_COUNT)] = []
 
     def __post_init__(self) -> None:
+        for name, dataset_count in Counter(dataset.name for dataset in self.datasets).items():
+            if dataset_count > 1:
+                raise ConfigurationError(f"{dataset_count} datasets have the name {name!r}")
         nodes = self.list_nodes()
         for key in ("name", "address"):
             for value, node_count in Counter(getattr(node, key) for node in nodes).items():
@@ -273,12 +301,14 @@ def parse_address(address: str) -> tuple[str, int]:
 
 
 def load_config(path: Path) -> Config:
-    """Read the configuration of this process, and export its key file.
+    """Read the configuration of this process, and export its key file."""
+    export_key_file(config := read_config(path))
+    return config
 
-    A host that has only the backup site's key uses it for calls to the primary site too.
-    """
+
+def read_config(path: Path) -> Config:
+    """A host that has only the backup site's key uses it for calls to the primary site too."""
     config = parse_config(read_settings(path), path)
-    export_key_file(config)
     has_primary_key = os.path.exists(config.primary_tls.key_file)
     if not has_primary_key and os.path.exists(config.backup_tls.key_file):
         return msgspec.structs.replace(config, primary_tls=config.backup_tls)
@@ -301,12 +331,45 @@ def read_settings(path: Path) -> dict[str, Any]:
 
 def parse_config(settings: dict[str, Any], path: Path) -> Config:
     try:
-        return msgspec.convert(_normalize_values(settings, path.absolute().parent), Config)
+        settings = _normalize_values(expand_host_tables(settings), path.absolute().parent)
+        return msgspec.convert(settings, Config)
     except (msgspec.ValidationError, ConfigurationError) as error:
         message = str(error)
         for text, explanation in _EXPLANATIONS.items():
             message = message.replace(text, explanation)
         raise ConfigurationError(f"configuration {path} is invalid: {message}") from error
+
+
+def expand_host_tables(settings: dict[str, Any]) -> dict[str, Any]:
+    """Return `settings` with one table per host in place of each table that has `hosts`."""
+    expanded = dict(settings)
+    for key, value in settings.items():
+        if key == "source" and isinstance(value, dict):
+            expanded[key] = expand_host_tables(value)
+        elif key in _DEFAULT_PORTS and isinstance(value, list):
+            expanded[key] = [node for table in value for node in _expand_table(key, table)]
+    return expanded
+
+
+def _expand_table(list_key: str, table: Any) -> list[Any]:
+    if not isinstance(table, dict) or "hosts" not in table:
+        return [table]
+    if "port" in table and "address" in table:
+        raise ConfigurationError(f"a table of {list_key} has both port and address; keep one")
+    template = dict(table)
+    hosts, port = template.pop("hosts"), template.pop("port", _DEFAULT_PORTS[list_key])
+    if not isinstance(hosts, str):
+        raise ConfigurationError(f'{list_key}.hosts must be a string, such as "oss[001-400]"')
+    if type(port) is not int or not 0 < port <= 65535:
+        raise ConfigurationError(f"{list_key}.port {port!r} is not an integer from 1 to 65535")
+    template = {"name": "{host}", "address": f"{{host}}:{port}"} | template
+    return [
+        {
+            key: value.replace("{host}", host) if isinstance(value, str) else value
+            for key, value in template.items()
+        }
+        for host in expand_hosts(hosts)
+    ]
 
 
 def resolve_location(location: str, base_directory: Path) -> str:
@@ -322,8 +385,9 @@ def _normalize_values(value: Any, base_directory: Path, key: str = "") -> Any:
     if isinstance(value, list):
         return [_normalize_values(item, base_directory, key) for item in value]
     if isinstance(value, str) and "\0" in value:
-        raise ConfigurationError(f"{key} {value!r} contains a NUL character")
-    if isinstance(value, str) and key in _PATH_KEYS:
+        subject = key if key == "webhook_url" else f"{key} {value!r}"  # That URL is a secret.
+        raise ConfigurationError(f"{subject} contains a NUL character")
+    if isinstance(value, str) and key in PATH_KEYS:
         return resolve_location(value, base_directory)
     if isinstance(value, str) and key.endswith("_seconds"):
         try:

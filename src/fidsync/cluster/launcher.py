@@ -7,13 +7,14 @@ import sys
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Literal
 
 import msgspec
 import tomli_w
 
 from fidsync.cluster.certificates import create_certificates
 from fidsync.cluster.link import ConfigureLink, GetLinkCounters, LinkCounters, LinkSettings
-from fidsync.cluster.link_node import LinkState, read_link_state
+from fidsync.cluster.link_node import AddRoutes, LinkState, read_link_state
 from fidsync.cluster.process import POLL_INTERVAL_SECONDS, Node, Role, stop_nodes
 from fidsync.cluster.topology import (
     SERVER_KEYS,
@@ -31,10 +32,12 @@ from fidsync.config import (
     SimulatorConfig,
     SimulatorNodeConfig,
     TlsConfig,
+    expand_host_tables,
     load_config,
     parse_config,
     read_settings,
 )
+from fidsync.control.reload import REPLICATOR_ROLES, reload_nodes
 from fidsync.encoding import encode_json
 from fidsync.errors import ConfigurationError, FidsyncError, UnreachableError
 from fidsync.files import write_file_atomically
@@ -57,9 +60,10 @@ class LocalCluster:
         self.directory = Path(os.path.realpath(directory))
         self.config_path = self.directory / "fidsync.toml"
         self._link_state_path = self.directory / "link.json"
+        self._reload_marker_path = self.directory / "reload-pending"
 
     def configure(self, options: ClusterOptions) -> None:
-        """Create the cluster or apply `options` to it. Stops the nodes that a change affects."""
+        """Create the cluster or apply `options` to it. Stops the nodes that need a restart."""
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._lock_directory():
             if not self.config_path.exists():
@@ -71,20 +75,38 @@ class LocalCluster:
                 for node in self.load_config().list_nodes()
                 for key in ADDRESS_KEYS
             }
-            old_settings = read_settings(self.config_path)
+            old_settings = expand_host_tables(read_settings(self.config_path))
             addresses = find_free_addresses(reserved_addresses)
             settings = apply_options(self.directory, old_settings, options, addresses)
             if settings == old_settings:
+                self._finish_reload()
                 return
             # An invalid option, or a server that is not empty, stops no node.
-            source = get_simulator_config(parse_config(settings, self.config_path))
+            source = get_simulator_config(config := parse_config(settings, self.config_path))
             _format_disks(source, {node.name for node in nodes})
             retired_nodes = self._retire_servers(source, nodes)
             old_keys, new_keys = map(_omit_servers, (old_settings, settings))
-            roles = ("sender",) if old_keys == new_keys else ("sender", "link", "receiver")
-            stop_nodes([node for node in nodes if node.role in roles])
+            if _needs_restart(old_keys, new_keys):
+                stop_nodes([node for node in nodes if node.role in ("sender", "link", "receiver")])
             stop_nodes(retired_nodes if old_keys["source"] == new_keys["source"] else nodes)
+            names = {node.name for node in config.list_nodes()} | {"link"}
+            stop_nodes([node for node in nodes if node.name not in names])
+            self._reload_marker_path.touch()
             self.write_settings(settings)
+            if self._list_running_roles():
+                added_names = names - {node.name for node in nodes}
+                self._start_nodes([node for node in self.list_nodes() if node.name in added_names])
+            self._finish_reload()
+
+    def _finish_reload(self) -> None:
+        """The marker makes the next command complete an interrupted one."""
+        if self._reload_marker_path.exists() and (roles := self._list_running_roles()):
+            reload_nodes(self.load_config(), roles)  # A stopped node reads the file at its start.
+        self._reload_marker_path.unlink(missing_ok=True)
+
+    def _list_running_roles(self) -> list[Literal["sender", "receiver"]]:
+        roles = {node.role for node in self.list_nodes() if node.get_pid()}
+        return [role for role in REPLICATOR_ROLES if role in roles]
 
     def load_config(self) -> Config:
         self._check_exists()
@@ -151,6 +173,10 @@ class LocalCluster:
                 node.start()
             for node in batch:
                 _wait_until_ready(node, tls)
+        has_new_route = any(node.role == "receiver" for node in stopped_nodes)
+        for node in self.list_nodes() if has_new_route else ():
+            if node.role == "link" and node.get_pid():
+                _call_node(node.listen_address, tls, AddRoutes())
 
     def _retire_servers(self, source: SimulatorConfig, nodes: list[Node]) -> list[Node]:
         """Remove the servers that `source` no longer has from the file system, and return them."""
@@ -227,6 +253,16 @@ def _format_disks(source: SimulatorConfig, existing_names: set[str]) -> None:
 
 def _omit_servers(settings: Settings) -> Settings:
     return settings | {"source": settings["source"] | dict.fromkeys(SERVER_KEYS)}
+
+
+def _needs_restart(old: Settings, new: Settings) -> bool:
+    """A reload can change the numbers of senders and receivers, except from or to zero."""
+    lists = dict.fromkeys(["senders", "receivers"])
+    for key in lists:
+        shorter, longer = sorted([old.get(key, []), new.get(key, [])], key=len)
+        if longer[: len(shorter)] != shorter or bool(longer) != bool(shorter):
+            return True
+    return old | lists != new | lists
 
 
 def _call_node(address: str, tls: TlsConfig, request: Request[ReplyT]) -> ReplyT:

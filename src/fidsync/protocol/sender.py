@@ -2,8 +2,8 @@
 
 import msgspec
 
-from fidsync.config import PathsConfig, ReplicationConfig
 from fidsync.errors import FidsyncError
+from fidsync.repository.events import Actor
 from fidsync.rpc.membership import Heartbeat
 from fidsync.rpc.protocol import CrossSiteRequest, Request
 from fidsync.telemetry import Load
@@ -29,8 +29,6 @@ class SenderStatus(msgspec.Struct, frozen=True):
     sent_bytes: int  # Since the sender started.
     activity: str | None  # The coordinator's current step.
     load: Load
-    paths: PathsConfig
-    replication: ReplicationConfig
     catch_up: CatchUpProgress | None = None
 
 
@@ -84,3 +82,4 @@ class HoldPoint(CrossSiteRequest[bool | None]):
 
     label: str
     point_id: int
+    actor: Actor | None = None

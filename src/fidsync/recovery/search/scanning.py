@@ -7,13 +7,12 @@ and the memory of worker processes.
 import bisect
 import collections
 import contextlib
-import dataclasses
 import functools
 import heapq
 import itertools
 import os
 import threading
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence, Sized
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
 
@@ -24,7 +23,7 @@ import polars as pl
 from fidsync.recovery.progress import ReportProgress, ignore_progress
 from fidsync.repository.format.arrays import Fids, drop_duplicates, match_fids, split_by_size
 from fidsync.repository.format.runs import Bounds, RowGroup, Run, RunReader
-from fidsync.repository.format.tables import ENTRIES, Key, Table
+from fidsync.repository.format.tables import ENTRIES, INODES, PENDING, Key, Table
 from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.run_set import LAST_UNSORTED_LEVEL, Tier
 from fidsync.repository.query.scanner import BoundsFilter, RowFilter
@@ -43,6 +42,7 @@ _SCANNED_ROWS_PER_LOOKUP = 200  # A lookup of one FID costs about as much as dec
 
 T = TypeVar("T")
 ResultT = TypeVar("ResultT")
+SizedT = TypeVar("SizedT", bound=Sized)
 
 
 class Partition(NamedTuple):
@@ -103,23 +103,29 @@ class TableScanner:
         step: str,
         table: Table,
         columns: Sequence[str],
-        process_rows: Callable[[pl.DataFrame], T],
+        process_rows: Callable[[pl.DataFrame], SizedT],
         may_match: BoundsFilter = lambda _: True,
-    ) -> Iterator[T]:
+    ) -> Iterator[SizedT]:
         """Yield the result of `process_rows` for each partition, in key order."""
 
-        def process_partition(partition: Partition) -> tuple[int, T]:
+        def process_partition(partition: Partition) -> tuple[int, SizedT]:
             return partition.row_count, process_rows(self.read_partition(partition, columns))
 
         completed_count, total_count = 0, self.count_rows(table, may_match)
         self.report_progress(step, 0, total_count)
         partitions = self.plan_partitions(table, may_match)
-        for row_count, result in map_in_threads(process_partition, partitions):
+        results = map_in_threads(process_partition, partitions)
+        for row_count, result in _read_ahead(results, lambda item: len(item[1])):
             self.report_progress(step, completed_count := completed_count + row_count, total_count)
             yield result
 
-    def read_versions(self, table: Table, fids: Fids, columns: Sequence[str]) -> pl.DataFrame:
-        """Return the unsorted rows whose first key column is one of the distinct `fids`."""
+    def read_versions(
+        self, table: Table, fids: Fids, columns: Sequence[str], *, is_filtered: bool = True
+    ) -> pl.DataFrame:
+        """Return the unsorted rows whose first key column is one of the distinct `fids`.
+
+        Unless `is_filtered`, the result also has the other rows of their row groups.
+        """
         has_fids = create_fid_filter(fids)
         runs = list(filter(has_fids, self.view.list_runs(table)))
         bounds = np.array([(run.first_fid, run.last_fid) for run in runs], np.uint64).reshape(-1, 2)
@@ -130,7 +136,9 @@ class TableScanner:
             for run, reader, _ in self._open_scanned_runs(spans)
             for group in filter(has_fids, reader.groups)
         ]
-        frames = self._filter_groups(groups, columns, lambda rows: filter_by_fids(rows, fids))
+        frames = self._filter_groups(
+            groups, columns, lambda rows: filter_by_fids(rows, fids) if is_filtered else rows
+        )
         if block_spans := [item for item in spans if _prefers_blocks(*item)]:
             is_searched = np.zeros(len(fids), np.bool_)
             for _, span in block_spans:
@@ -173,9 +181,10 @@ class TableScanner:
     def _search_blocks(
         self, table: Table, spans: list[tuple[Run, slice]], ranges: KeyRanges
     ) -> Iterator[pl.DataFrame]:
-        """Search all tiers at once. A view searches them in turn, with a request for each."""
-        ranges = dataclasses.replace(ranges, probes=None)  # Loading a filter costs a request too.
-        return self.view.scanner.blocks.search_runs(table, spans, ranges)
+        """Most keys are only in the deepest level, so filters save most requests to the others."""
+        deepest_level = max((run.level for run, _ in spans), default=0)
+        sparse_keys = {run.object_key for run, _ in spans if run.level < deepest_level}
+        return self.view.scanner.blocks.search_runs(table, spans, ranges, sparse_keys)
 
     def _filter_groups(
         self, groups: list[tuple[Run, RowGroup]], columns: Sequence[str], filter_rows: RowFilter
@@ -195,7 +204,8 @@ class TableScanner:
         self, table: Table, columns: Sequence[str], frames: list[pl.DataFrame]
     ) -> pl.DataFrame:
         rows = pl.concat([table.schema.to_frame().select(columns), *frames])
-        return rows.filter(pl.col("point_id") <= self.view.point_id)
+        is_visible = rows["point_id"] <= self.view.point_id
+        return rows if is_visible.all() else rows.filter(is_visible)
 
     def _merge_groups(
         self, table: Table, may_match: BoundsFilter
@@ -248,7 +258,9 @@ class TableScanner:
         return frames
 
 
-def map_in_threads(function: Callable[[T], ResultT], items: Iterable[T]) -> Iterator[ResultT]:
+def map_in_threads(
+    function: Callable[[T], ResultT], items: Iterable[T]
+) -> Generator[ResultT, None, None]:
     """Like `map`. Only a few results wait for the caller."""
     thread_count = min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT)
     futures: collections.deque[Future[ResultT]] = collections.deque()
@@ -262,6 +274,33 @@ def map_in_threads(function: Callable[[T], ResultT], items: Iterable[T]) -> Iter
             yield futures.popleft().result()
     finally:
         executor.shutdown(cancel_futures=True)
+
+
+def _read_ahead(items: Generator[T, None, None], count_rows: Callable[[T], int]) -> Iterator[T]:
+    """Continue `items` while the caller waits for lookups, up to `PARTITION_ROW_COUNT` rows."""
+    is_needed = threading.Event()
+
+    def collect_items() -> list[T]:
+        batch, row_count = [], 0
+        for item in items:
+            batch.append(item)
+            if (
+                row_count := row_count + count_rows(item)
+            ) >= PARTITION_ROW_COUNT or is_needed.is_set():
+                break
+        return batch
+
+    with contextlib.closing(items), ThreadPoolExecutor(1) as executor:
+        try:
+            is_needed.set()
+            future = executor.submit(collect_items)
+            while batch := future.result():
+                is_needed.clear()
+                future = executor.submit(collect_items)
+                yield from batch
+                is_needed.set()
+        finally:
+            is_needed.set()
 
 
 def create_fid_filter(fids: Fids) -> BoundsFilter:
@@ -305,7 +344,20 @@ def add_end_ids(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
         pl.col(name) == pl.col(name).shift(-1) for name in table.key_columns
     )
     end_id = pl.when(has_next).then(pl.col("point_id").shift(-1)).otherwise(NO_END_ID)
-    return versions.sort(*table.key_columns, "point_id").with_columns(end_point_id=end_id)
+    return _sort_versions(table, versions).with_columns(end_point_id=end_id)
+
+
+def _sort_versions(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
+    if table is not INODES or versions.is_empty():
+        # A `pending` tombstone also hides a row with its own point ID.
+        order = ["point_id", "deleted"] if table is PENDING else ["point_id"]
+        return versions.sort(*table.key_columns, *order)
+    # A stable sort merges the sorted rows of each run, at a third of the cost of two columns.
+    fids, point_ids = versions["fid"].to_numpy(), versions["point_id"].to_numpy()
+    indexes = fids.argsort(kind="stable")
+    fid_ranks = np.cumulative_sum(np.diff(fids[indexes]) != 0, include_initial=True)
+    keys = fid_ranks * (point_ids.max() + 1) + point_ids[indexes]
+    return versions[pl.Series(indexes[keys.argsort(kind="stable")].astype(np.uint32))]
 
 
 def select_live(table: Table, versions: pl.DataFrame) -> pl.DataFrame:
