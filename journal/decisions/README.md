@@ -38,6 +38,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [The size of packs for bulk data](pack-sizes.md)
 - [Only the cut and the scan overlap the previous window](overlap.md)
 - [A catch-up stays one window, whose steps are streamed](slices.md)
+- [Barriers on 64 simulated shards](shard-relays.md)
 
 ## Repository
 

@@ -18,6 +18,7 @@ Each entry gives a run or a check, its method and what it found.
 - [200 million files on separate machines](200-million-files.md)
 - [Faults at full size](faults-at-full-size.md)
 - [Small files on 64 shards](small-files-on-64-shards.md)
+- [The window on separate machines, with local lookups](window-on-local-lookups.md)
 
 ## Checks
 
