@@ -24,6 +24,7 @@ class Dnode:
     ctime: int = START_TIME - 10**6
     mode: int = stat.S_IFREG | 0o666
     size: int = 4096
+    sparse_tail_bytes: int = 0  # Between its last block and `size`.
     write_count: int = 0
     hole_count: int = 0
     layout: bytes = b""  # On an MDT.
@@ -49,7 +50,8 @@ def encode_object(number, dnode, base):
     if dnode.has_obsolete_list:
         bonus, spill_block = bonus + spill_block, bytes(512)
     records = struct.pack("<I4xQI8xI3xB276x", 1, number, 19, len(bonus), 4) + bonus
-    records += struct.pack("<I4xQQQ280x", 4, number, dnode.size, UNLIMITED)
+    end_offset = dnode.size - dnode.sparse_tail_bytes
+    records += struct.pack("<I4xQQQ280x", 4, number, end_offset, UNLIMITED)
     records += struct.pack("<I4xQQ288x", 7, number, 512) + spill_block
     if dnode.hole_count != base.hole_count:
         records += struct.pack("<I4xQQQ280x", 4, number, 0, UNLIMITED)
@@ -147,6 +149,15 @@ def test_one_sign_of_a_change_suffices(number, fields):
     assert target.take_cut() == {number}
 
 
+def test_truncation_and_extension_with_equal_attributes_are_reported():
+    """Many attributes displace the version from the spill block, and times have whole seconds."""
+    target = create_metadata_target(64)
+    target.change_dnode(0, version=None)
+    target.take_cut()
+    target.dnodes[0] = replace(target.dnodes[0], sparse_tail_bytes=2048)
+    assert target.take_cut() == {0}
+
+
 def test_snapshot_can_lack_a_lower_version_than_its_highest():
     target = create_metadata_target(64).settle_versions()
     delayed_version = target.version = target.version + 1
@@ -196,6 +207,25 @@ def test_no_change_is_dropped(seed, create_target, monkeypatch):
         if generator.random() < 0.7:  # The cut is published.
             base_index = len(target.snapshots) - 1
     assert dropped_count
+
+
+@pytest.mark.parametrize("create_target", [Target, create_metadata_target])
+@pytest.mark.parametrize("max_page_count", [1, 5, 100])
+@pytest.mark.parametrize("seed", range(3))
+def test_return_to_an_earlier_state_is_reported(seed, max_page_count, create_target, monkeypatch):
+    """Each object has only three states, so a stale digest would soon match again."""
+    monkeypatch.setattr(neighbors, "_DIGESTS_PER_PAGE", 8)
+    monkeypatch.setattr(neighbors, "_MAX_PAGE_COUNT", max_page_count)
+    generator, target, base_index = random.Random(seed), create_target(0), 0
+    target.dnodes = dict.fromkeys(range(96), Dnode(None, layout=DATA_ON_MDT_HEADERS[0]))
+    target.snapshots = [dict(target.dnodes)]
+    for _ in range(60):
+        for number in generator.sample(range(0, 96, 12), 2):
+            target.dnodes[number] = replace(target.dnodes[number], size=generator.randrange(3))
+        base, reported = target.snapshots[base_index], target.take_cut(base_index)
+        assert all(dnode == base[n] for n, dnode in target.dnodes.items() if n not in reported)
+        if generator.random() < 0.7:  # The cut is published.
+            base_index = len(target.snapshots) - 1
 
 
 @pytest.mark.parametrize(

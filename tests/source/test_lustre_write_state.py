@@ -1,5 +1,9 @@
 """The state that decides whether the stream of an MDT is read, on mock parameters."""
 
+import errno
+import os
+from pathlib import Path
+
 import pytest
 
 from fidsync.source.lustre import messages
@@ -60,6 +64,19 @@ def test_state_without_a_history_equals_no_other(read_state, tmp_path, name):
     assert read_state({}) != read_state({})
 
 
+@pytest.mark.parametrize("code", [errno.ENOENT, errno.EPERM], ids=["culled request", "lockdown"])
+def test_state_with_an_unreadable_history_equals_no_other(read_state, monkeypatch, code):
+    open_path = Path.open
+
+    def open_unless_history(path, *arguments, **options):
+        if path.name == "req_history":
+            raise OSError(code, os.strerror(code))
+        return open_path(path, *arguments, **options)
+
+    monkeypatch.setattr(Path, "open", open_unless_history)
+    assert read_state({}) != read_state({})
+
+
 @pytest.mark.parametrize(
     ("name", "value"),
     [
@@ -86,6 +103,7 @@ def test_possible_write_changes_the_state(read_state, name, value):
         pytest.param(DATA_HISTORY, format_request(PUNCH, "Interpret"), id="truncation"),
         pytest.param(DATA_HISTORY, format_request(FALLOCATE, "Interpret"), id="fallocate"),
         pytest.param(GENERAL_HISTORY, format_request(FALLOCATE, "Interpret"), id="before 2.17"),
+        pytest.param(GENERAL_HISTORY, format_request(REINT, "Complete") * 10_000, id="too long"),
         ("mdt/lab-MDT0000/recovery_status", "status: RECOVERING"),
     ],
 )

@@ -43,6 +43,9 @@ _WRITE_COUNTER_PATTERN = re.compile(
     r"^(start_time|ost_write|ost_punch|ost_fallocate) +(\S+)", re.MULTILINE
 )
 _WRITE_REQUEST_SUFFIXES = " opc 4", " opc 10", " opc 22"  # The same three, in `req_history`.
+# About 8,000 requests. The kernel searches the history from its start for each 4 KiB, under a
+# spinlock that arriving requests need. A backlog or `req_buffer_history_max` lengthens it.
+_MAX_HISTORY_LENGTH = 1 << 20
 
 
 def parse_changelog_users(text: str) -> tuple[int, dict[str, ChangelogUser]]:
@@ -168,17 +171,20 @@ class MetadataService:
 
 
 def _read_service_state(service: str) -> str | None:
-    """Identify the finished writes. Return None if one is unfinished, or without debugfs.
+    """Identify the finished writes. Return None if one is unfinished, or if that is unknown.
 
     A request is counted after its transaction, and leaves the history after it is counted. So the
     history must be read first.
     """
     try:
-        lines = read_parameter(f"{service}/req_history").splitlines()
+        with find_parameter(f"{service}/req_history").open() as file:
+            history = file.read(_MAX_HISTORY_LENGTH)
         counters = dict(_WRITE_COUNTER_PATTERN.findall(read_parameter(f"{service}/stats")))
-    except NotMountedError:
+    except (NotMountedError, OSError):  # The read gives ENOENT if its last request is culled.
         return None
-    writes = [line for line in lines if line.endswith(_WRITE_REQUEST_SUFFIXES)]
+    if len(history) == _MAX_HISTORY_LENGTH:
+        return None
+    writes = [line for line in history.splitlines() if line.endswith(_WRITE_REQUEST_SUFFIXES)]
     if "start_time" not in counters or not all(":Complete:" in line for line in writes):
         return None
     sequence_numbers = " ".join(line.partition(":")[0] for line in writes)

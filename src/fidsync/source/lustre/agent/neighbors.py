@@ -3,7 +3,7 @@
 A bookmark retains no dnode to compare with. So an object without a write or a hole in the stream
 is unchanged only in these cases, and any other counts as changed:
 
-- An earlier stream of the chain has had it, and its dnode and spill block are equal.
+- An earlier stream of the chain has had it, and its dnode, spill block and end are equal.
 - It is on an MDT, and its version precedes the base snapshot, which excludes a truncation. On an
   OST that proves too little: setting only the times keeps the version, and the request can arrive
   any number of cuts after its record.
@@ -61,7 +61,9 @@ class StreamFilter:
 
     def record_object(self, item: StreamObject) -> bool:
         """Add `item` to the history, and return whether it may differ from that in the base."""
-        digest = hash((item.bonus, item.spill_block)) | 1  # Never `_NO_DIGEST`.
+        # The first interval starts after the last block. Nothing else need show a truncation that
+        # an extension has followed, because many attributes can displace the version.
+        digest = hash((item.bonus, item.spill_block, *item.intervals[:1])) | 1  # Not `_NO_DIGEST`.
         if not (item.is_written or item.has_holes) and item.has_current_xattrs():
             base_digest = self._get_base_digest(item.number)
             if digest == base_digest or (base_digest == _NO_DIGEST and self._precedes_base(item)):
