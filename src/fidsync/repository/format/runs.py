@@ -10,6 +10,7 @@ import base64
 import contextlib
 import functools
 import io
+import math
 from collections.abc import Iterator, Sequence
 from typing import Annotated, Any, cast
 
@@ -153,6 +154,8 @@ class RunWriter:
             if dtype != pl.Boolean
         }
         encodings["hash"] = "DELTA_LENGTH_BYTE_ARRAY"  # Hashes share no prefixes.
+        # The key's are for other Parquet readers. See `RunReader.min_mtimes_ns` for the others.
+        statistics_columns = table.key_columns[:1] + ["mtime_ns"] * (table is INODES)
         self._writer = pq.ParquetWriter(
             self._buffer,
             _get_arrow_schema(table),
@@ -160,7 +163,7 @@ class RunWriter:
             compression_level=1,
             use_dictionary=False,
             column_encoding=encodings,
-            write_statistics=table.key_columns[:1],  # For other Parquet readers.
+            write_statistics=statistics_columns,
             store_schema=False,
             write_batch_size=ROW_GROUP_ROWS,
         )
@@ -283,6 +286,22 @@ class RunReader:
                     raise ValueError(f"row group {index} has invalid bounds")
             self.first_keys = encode_row_keys([group.first_row_key for group in self.groups])
             self.last_keys = encode_row_keys([group.last_row_key for group in self.groups])
+
+    @functools.cached_property
+    def min_mtimes_ns(self) -> list[float]:
+        """A lower bound of `mtime_ns` in each row group of `inodes`. Earlier releases have none."""
+
+        def get_minimum(group: RowGroup) -> float:
+            statistics = self._metadata.row_group(group.index).column(column_index).statistics
+            if statistics is None:
+                return -math.inf
+            if statistics.has_min_max:
+                return cast(int, statistics.min)
+            return math.inf if statistics.null_count == group.row_count else -math.inf
+
+        with translate_decoding_errors(self.run.object_key):
+            column_index = self._metadata.schema.names.index("mtime_ns")
+            return list(map(get_minimum, self.groups))
 
     def read_range(self, start: Key | None, end: Key | None) -> pl.DataFrame:
         table = TABLES[self.run.table]
