@@ -56,6 +56,10 @@ INVOCATIONS = [
         " && collect --delay 0 --repeats 1",
         "TREE_FILE_COUNT = 2000; POINT_COUNT = 70; WINDOW_RUN_COUNT = 3; CHANGED_SEGMENT_COUNT = 2",
     ),
+    Invocation(
+        "benchmarks/mass_changes.py",
+        "build {} --files 3000 --windows 2 --changes 500 --old-fraction 0.1 && detect {} --lag 2",
+    ),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation(
         "benchmarks/overwrites.py",

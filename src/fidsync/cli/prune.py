@@ -12,7 +12,7 @@ from fidsync.encoding import encode_json
 from fidsync.recovery.points.times import format_time
 from fidsync.repository.events import Action, EventRecorder
 from fidsync.repository.maintenance.runner import Maintenance
-from fidsync.repository.mass_changes.detector import detect_mass_changes
+from fidsync.repository.mass_changes.detector import examine_all_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.policy import prune_points, record_retention
 
@@ -63,7 +63,7 @@ def run_command(
         ) as event:
             if save_retention:
                 repository.chain.commit(lambda base: record_retention(base, config.retention))
-            expired_ids = set(filter(detect_mass_changes(repository), expired_ids))
+            expired_ids = set(filter(examine_all_points(repository), expired_ids))
             points = prune_points(repository, config.retention, may_prune=expired_ids.__contains__)
             event.point_ids = [point.point_id for point in points]
     deleted_count = 0

@@ -4,13 +4,14 @@ The list is a hint. Without it, the rotation over all runs frees the same data l
 """
 
 import polars as pl
+from pyroaring import BitMap64
 
-from fidsync.changelog.columns import to_bitmap
+from fidsync.changelog.columns import select_fids, to_bitmap
 from fidsync.repository.format.catalog import get_point_ids
 from fidsync.repository.format.manifest import Manifest
 from fidsync.repository.format.tables import CHUNKS
-from fidsync.repository.mass_changes.changes import scan_inode_versions
 from fidsync.repository.mass_changes.counters import read_state_object, write_state_object
+from fidsync.repository.mass_changes.scans import ScanProgress, scan_inode_versions
 from fidsync.repository.repository import Repository
 
 DELETIONS_KEY = "detection/deletions"
@@ -75,14 +76,18 @@ class DeletedFiles:
         if not (base and deleted_count):
             return _SCHEMA.to_frame()
         interval = max(deleted_count // _SAMPLED_FILE_COUNT, row_count // _SAMPLED_ROW_COUNT) + 1
-        view, base_view = (
-            self._repository.open_view(manifest, point_id)
-            for point_id in (manifest.last_point_id, base.point_id)
-        )
-        if not (frames := list(scan_inode_versions(view, base.point_id, None, interval))):
+        repository, progress, frames = self._repository, ScanProgress(), list[pl.DataFrame]()
+
+        def read_base_rows(newest: Manifest) -> pl.DataFrame:
+            view = repository.open_view(newest, manifest.last_point_id)
+            frames.extend(scan_inode_versions(view, base.point_id, None, interval, None, progress))
+            fids = BitMap64().union(*(select_fids(rows, pl.col("deleted")) for rows in frames))
+            return repository.open_view(newest, base.point_id).read_inodes(fids)
+
+        _, base_rows = repository.chain.apply_to_newest(read_base_rows)
+        if not frames:
             return _SCHEMA.to_frame()
-        deleted = (versions := pl.concat(frames)).filter("deleted")
-        base_rows = base_view.read_inodes(to_bitmap(deleted["fid"]))
+        deleted = (versions := pl.concat(frames).unique()).filter("deleted")
         rows = pl.concat([base_rows[versions.columns], versions])
         files = (
             rows.filter(pl.col("size") * interval >= _MIN_FILE_BYTES)

@@ -46,7 +46,11 @@ from fidsync.repository.maintenance.levels import FIRST_SORTED_LEVEL, MergeScope
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
 from fidsync.repository.maintenance.scrub import Scrub
-from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
+from fidsync.repository.mass_changes.detector import (
+    detect_mass_changes,
+    measure_detection_lag,
+    protect_examined_points,
+)
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.policy import (
     describe_shorter_retention,
@@ -66,6 +70,8 @@ MAX_RETRY_INTERVALS = 60  # as is the longest delay of a task that keeps failing
 FULL_DISK_INTERVALS = 30  # and the time for which a full disk stops the moving of data.
 MAX_DELETION_RUN_COUNT = 256
 MAX_DETECTOR_FAILURES = 10  # Consecutive ones, after which retention stops waiting for it.
+MAX_RETENTION_LAG_SECONDS = 600
+LAG_CHECK_INTERVAL_SECONDS = 60
 _MERGE_THREAD_COUNT = 2  # One computes while the other waits for the store.
 
 logger = logging.getLogger(__name__)
@@ -96,6 +102,7 @@ class Maintenance:
         self._fenced_held_bytes = 0
         self._full_manifest: Manifest | None = None  # From a failed upload to the next publication.
         self._detector_failure_count = 0
+        self._lag_check_time = time.monotonic() + LAG_CHECK_INTERVAL_SECONDS
         self._has_recorded_retention = self._has_valid_settings = False
         self._start_sequence = repository.chain.last_read_sequence
         self._damaged_inputs: tuple[Set[str], FidsyncError] | None = None
@@ -214,6 +221,19 @@ class Maintenance:
             live_keys = {run.object_key for run in runs}
             keys = [key for key in dict.fromkeys(keys) if key in live_keys]
             self._deletion_run_keys = tuple(keys[:MAX_DELETION_RUN_COUNT])
+
+    def check_retention_lag(self) -> None:
+        """Raise an error for as long as retention is more than its limit behind.
+
+        Each pass starts with the examination, so that also falls behind if a pruning never ends.
+        """
+        if time.monotonic() >= self._lag_check_time:
+            if (seconds := measure_detection_lag(self._repository)) > MAX_RETENTION_LAG_SECONDS:
+                raise FidsyncError(
+                    f"retention is {seconds / 60:,.0f} min behind; later points are neither "
+                    "examined for mass changes nor pruned"
+                )
+            self._lag_check_time = time.monotonic() + LAG_CHECK_INTERVAL_SECONDS
 
     def check_settings(self, configured: RetentionConfig) -> None:
         """Raise an error for as long as the recorded policy overrides `configured`."""
@@ -373,6 +393,7 @@ def run_maintenance(
         ("garbage collection", maintenance.maintain_space, True, True),
         ("manifest cleanup", maintenance.clean_chain, True, True),
         ("retention", lambda: maintenance.apply_retention(retention), True, True),
+        ("retention check", maintenance.check_retention_lag, True, True),
         ("parent index", steps["parent index"], True, True),
         ("entry count", lambda: correct_entry_count(repository, stop), True, True),
         ("integrity check", lambda: maintenance.check_integrity(is_leader), False, True),

@@ -1,6 +1,5 @@
 """What happened to files between two points."""
 
-import itertools
 import stat
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -14,81 +13,60 @@ from fidsync.changelog.columns import RANGE_SCHEMA, has_file_type, is_in_bitmap,
 from fidsync.changelog.ranges import clip_ranges, merge_ranges
 from fidsync.repository.format.manifest import Point
 from fidsync.repository.format.packs import read_intact_chunks
-from fidsync.repository.format.runs import Bounds
-from fidsync.repository.format.tables import INODES, PENDING
+from fidsync.repository.format.tables import PENDING
 from fidsync.repository.mass_changes.exclusions import select_excluded_fids
+from fidsync.repository.mass_changes.scans import FID_HASH, ScanProgress, scan_inode_versions
 from fidsync.repository.query.view import View
 from fidsync.repository.store.base import Store
 
-OLD_FILE_AGE_NS = 86400 * 10**9
 COMPARED_FILE_COUNT = 32
 
-FID_HASH = pl.col("fid").hash()  # Selects samples. Consecutive FIDs are correlated.
-
-_VERSION_COLUMNS = ["fid", "point_id", "deleted", "size"]
+_OLD_FILE_AGE_NS = 86400 * 10**9
 _BLOCK_BYTES = 4096
 _BATCH_FILE_COUNT = 100_000
 
 
-def scan_inode_versions(
-    view: View,
-    base_point_id: int,
-    fids: BitMap64 | None = None,
-    sampling_interval: int = 1,
-    min_ctime_ns: int | None = None,
-) -> Iterator[pl.DataFrame]:
-    """Yield the versions after the base, of all or of the given `fids`, in any order.
+class ChangedFids:
+    """Collects the FIDs that changed after each of `points`, up to the next one."""
 
-    They have only `_VERSION_COLUMNS`, because decoding is most of the cost. With `min_ctime_ns`,
-    the versions with an earlier change time are omitted.
-    """
+    def __init__(
+        self, points: Sequence[Point], sampling_interval: int = 1, min_ctime_ns: int | None = None
+    ) -> None:
+        self._point_ids = pl.Series([point.point_id for point in points])
+        self._sampling_interval = sampling_interval
+        self._min_ctime_ns = min_ctime_ns
+        self._progress = ScanProgress()
+        self._fids: dict[int, BitMap64] = defaultdict(BitMap64)
 
-    def may_match(bounds: Bounds) -> bool:
-        return bounds.max_point_id > base_point_id and (fids is None or bounds.overlaps_fids(fids))
+    def scan_view(self, view: View) -> None:
+        """`view` is that of the last point. After an error, a further call continues the scan."""
+        point_ids = self._point_ids
+        for rows in scan_inode_versions(
+            view, point_ids[0], None, self._sampling_interval, self._min_ctime_ns, self._progress
+        ):
+            rows = rows.select("fid", index=point_ids.search_sorted(rows["point_id"], "left") - 1)
+            for (index,), group in rows.group_by("index"):
+                self._fids[index] |= to_bitmap(group["fid"])
 
-    predicates = [
-        pl.col("point_id").is_between(base_point_id + 1, view.point_id),
-        FID_HASH % sampling_interval == 0 if fids is None else is_in_bitmap(fids),
-    ]
-    columns = _VERSION_COLUMNS
-    if min_ctime_ns is not None:
-        columns = [*columns, "ctime_ns"]
-        predicates.append(pl.col("deleted") | (pl.col("ctime_ns") >= min_ctime_ns).fill_null(True))
-    for reader in map(view.scanner.open_run, filter(may_match, view.list_runs(INODES))):
-        for is_match, groups in itertools.groupby(reader.groups, may_match):
-            if is_match:
-                yield reader.read_columns(list(groups), columns).filter(predicates)[
-                    _VERSION_COLUMNS
-                ]
+    def take_batches(self, index: int) -> list[BitMap64]:
+        """Remove and return the FIDs that changed after the point at `index`."""
+        return list(split_fids(self._fids.pop(index, BitMap64())))
 
 
-def list_changed_fids(
-    view: View, points: Sequence[Point], sampling_interval: int = 1, min_ctime_ns: int | None = None
-) -> list[list[BitMap64]]:
-    """Return batches of the FIDs that changed after each of `points`, up to the next one.
+def split_fids(fids: BitMap64) -> Iterator[BitMap64]:
+    for start in range(0, len(fids), _BATCH_FILE_COUNT):
+        yield fids[start : start + _BATCH_FILE_COUNT]
 
-    `view` is that of the last point.
-    """
-    point_ids = pl.Series([point.point_id for point in points])
-    fids: dict[int, BitMap64] = defaultdict(BitMap64)
-    for rows in scan_inode_versions(view, point_ids[0], None, sampling_interval, min_ctime_ns):
-        rows = rows.select("fid", index=point_ids.search_sorted(rows["point_id"], "left") - 1)
-        for (index,), group in rows.group_by("index"):
-            fids[index] |= to_bitmap(group["fid"])
-    return [
-        [
-            fids[index][start : start + _BATCH_FILE_COUNT]
-            for start in range(0, len(fids[index]), _BATCH_FILE_COUNT)
-        ]
-        for index in range(len(points) - 1)
-    ]
+
+def get_max_old_mtime(base: Point) -> int:
+    return base.cut_time_ns - _OLD_FILE_AGE_NS
 
 
 def select_files(base: View, inodes: pl.DataFrame) -> pl.DataFrame:
     """Return the regular files whose data is backed up, with the column `is_old`."""
     files = inodes.filter(has_file_type(stat.S_IFREG), pl.col("data_version").is_not_null())
     files = files.remove(is_in_bitmap(select_excluded_fids(base, to_bitmap(files["fid"]))))
-    is_old = pl.col("mtime_ns") <= base.point.cut_time_ns - OLD_FILE_AGE_NS
+    is_old = pl.col("mtime_ns") <= get_max_old_mtime(base.point)
     return files.select("fid", "uid", "size", "mtime_ns", "data_version", "point_id", is_old=is_old)
 
 

@@ -116,6 +116,10 @@ class ChangeCounters:
             for point_id in counter.list_base_ids()
         }
 
+    def list_base_ids(self) -> set[int]:
+        """Return the points with which any counter may be compared."""
+        return set(self.rows["base_point_id", "burst_point_id", "loss_point_id"].unpivot()["value"])
+
     def _list_counters(self, predicate: pl.Expr) -> list[ChangeCounter]:
         rows = self.rows.filter(predicate).sort(-pl.col("change_count"), "includes_recent")
         return list(map(ChangeCounter._make, rows.iter_rows()))

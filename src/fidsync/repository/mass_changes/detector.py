@@ -10,26 +10,27 @@ import itertools
 import logging
 import math
 import operator
-from collections.abc import Callable
+import stat
+from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 import polars as pl
 from msgspec.structs import asdict
 from pyroaring import BitMap64
 
-from fidsync.changelog.columns import is_in_bitmap, select_fids, to_bitmap, to_series
+from fidsync.changelog.columns import has_file_type, is_in_bitmap, select_fids, to_bitmap, to_series
 from fidsync.changelog.fid import ROOT_FID
 from fidsync.repository.format.catalog import PointMissingError
 from fidsync.repository.format.manifest import Manifest, Point
 from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES
 from fidsync.repository.mass_changes.changes import (
-    FID_HASH,
-    OLD_FILE_AGE_NS,
+    ChangedFids,
     add_name_stems,
     compare_files,
-    list_changed_fids,
+    get_max_old_mtime,
     select_files,
+    split_fids,
 )
 from fidsync.repository.mass_changes.counters import (
     COUNT_SCHEMA,
@@ -41,8 +42,13 @@ from fidsync.repository.mass_changes.counters import (
 )
 from fidsync.repository.mass_changes.exclusions import (
     Exclusions,
-    find_new_exclusions,
+    RelinkedFids,
     search_directories,
+)
+from fidsync.repository.mass_changes.scans import (
+    FID_HASH,
+    select_possible_parents,
+    select_possibly_old,
 )
 from fidsync.repository.mass_changes.subtree import (
     MAX_PAUSE_NS,
@@ -65,11 +71,16 @@ from fidsync.repository.retention.automatic_holds import (
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+# Whether retention may prune a point ID, and the counters if further points await examination.
+_StepResult = tuple[Callable[[int], bool], ChangeCounters | None]
 
 # Of the smallest mass change. The probability that fewer than half as many are sampled is 0.001.
 _MIN_SAMPLE_COUNT = 32
 _MAX_OLD_SAMPLING_INTERVAL = 16
-_WINDOWS_PER_STEP = 64
+# A step has one scan, which can read every run once compaction has merged its windows. These limits
+# bound the memory of its sample, and the time until the next pruning.
+_WINDOWS_PER_STEP = 1024
+_ROWS_PER_STEP = 256_000_000
 _WINDOWS_PER_COMPARISON = 16
 _RECOUNT_INTERVAL_NS = 3600 * 10**9  # Without a cursor.
 _SURVIVORS_PER_CHANGE = 8  # A subtree with more is not compared. A mass change leaves less than 1.
@@ -78,11 +89,30 @@ _MAX_CLOCK_SKEW_NS = 3600 * 10**9  # Between the clocks that set change times an
 
 
 def detect_mass_changes(repository: Repository) -> Callable[[int], bool]:
-    """Examine the points after the cursor. Return whether retention may prune a point ID."""
+    """Examine the next step of points. Return whether retention may prune a point ID."""
+    return _run_step(repository)[0]
+
+
+def examine_all_points(repository: Repository) -> Callable[[int], bool]:
+    """Like `detect_mass_changes`, but up to the last point."""
+    counters = None  # Not read again, because a full disk refuses to store them.
     while True:
-        # Another process, whose cursor is ahead, can prune the points that this one reads.
-        with contextlib.suppress(PointMissingError):
-            return _advance_cursor(repository)
+        may_prune, counters = _run_step(repository, counters)
+        if counters is None:
+            return may_prune
+
+
+def measure_detection_lag(repository: Repository) -> float:
+    """Return the seconds for which the oldest point that awaits its examination has existed."""
+    counters = read_counters(repository.store)
+    manifest, points = _read_points(repository)
+    if not points or not manifest.has_parent_index:
+        return 0.0
+    points = [point for point in points if point.epoch == points[-1].epoch]
+    start_index = _find_start_index(points, _reset_invalid_counters(counters, points))
+    pairs = itertools.pairwise(points[start_index:])
+    point = next((pair[1] for pair in pairs if _can_have_mass_change(pair)), None)
+    return (repository.chain.read_clock() - point.clock_ns) / 1e9 if point else 0.0
 
 
 def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
@@ -96,10 +126,9 @@ def protect_examined_points(repository: Repository) -> Callable[[int], bool]:
         return lambda _: False
     points = [point for point in points if point.epoch == points[-1].epoch]
     cursor = _find_retained_point(points, counters.point_id)
-    complete_points = [point for point in points if point.is_complete] or points
     protected_ids = counters.list_protected_ids(cursor) | {
         cursor.point_id,
-        _find_retained_point(complete_points, cursor.point_id).point_id,
+        _find_complete_id(points, cursor.point_id),
     }
     return lambda point_id: point_id not in protected_ids
 
@@ -109,26 +138,62 @@ def _read_points(repository: Repository) -> tuple[Manifest, list[Point]]:
     return repository.chain.apply_to_newest(list_points)
 
 
-def _advance_cursor(repository: Repository) -> Callable[[int], bool]:
-    counters = read_counters(repository.store)
+def _run_step(repository: Repository, counters: ChangeCounters | None = None) -> _StepResult:
+    while True:
+        # Another process, whose cursor is ahead, can prune the points that this one reads.
+        with contextlib.suppress(PointMissingError):
+            return _advance_cursor(repository, counters or read_counters(repository.store))
+        counters = None
+
+
+def _advance_cursor(repository: Repository, counters: ChangeCounters) -> _StepResult:
     manifest, points = _read_points(repository)
     if not points or not manifest.has_parent_index:  # Each window would scan all entries.
-        return lambda point_id: point_id < manifest.last_point_id
-    last_point = points[-1]
-    points = [point for point in points if point.epoch == last_point.epoch]
-    if not points[0].point_id <= counters.point_id <= last_point.point_id:
-        start_ns = last_point.clock_ns - _RECOUNT_INTERVAL_NS
-        earlier_ids = (point.point_id for point in points if point.clock_ns <= start_ns)
-        counters = ChangeCounters(max(earlier_ids, default=points[0].point_id))
+        return lambda point_id: point_id < manifest.last_point_id, None
+    points = [point for point in points if point.epoch == points[-1].epoch]
+    counters = _reset_invalid_counters(counters, points)
+    end, stored_id = points[-1], points[_find_start_index(points, counters)].point_id
+    steps = _split_steps(points[_find_start_index(points, counters) :])
+    if step_points := next(filter(_can_have_mass_change, steps), None):
+        _examine_windows(repository, counters, step_points, points)
+        end = step_points[-1]
+    protected_ids, end_id = counters.list_protected_ids(end), end.point_id
+    if is_behind := end is not points[-1]:
+        # Retention measures ages from the last point. An examination in time would have had these.
+        end_id = next(p.point_id for p in points if p.clock_ns >= end.clock_ns - MAX_PAUSE_NS)
+        protected_ids = counters.list_base_ids() | {_find_complete_id(points, end_id)}
+        protected_ids.add(stored_id)  # The cursor stays there if the disk is full.
+    return (
+        lambda point_id: point_id < end_id and point_id not in protected_ids,
+        counters if is_behind else None,
+    )
 
-    start_index = points.index(_find_retained_point(points, counters.point_id))
-    for index in range(start_index, len(points) - 1, _WINDOWS_PER_STEP):
-        step_points = points[index : index + _WINDOWS_PER_STEP + 1]
-        if max(point.entry_count for point in step_points) >= MIN_RECENT_LOSS_COUNT:
-            _examine_windows(repository, counters, step_points, points)
-            write_counters(repository.store, counters)
-    protected_ids = counters.list_protected_ids(last_point)
-    return lambda point_id: point_id < last_point.point_id and point_id not in protected_ids
+
+def _reset_invalid_counters(counters: ChangeCounters, points: list[Point]) -> ChangeCounters:
+    if points[0].point_id <= counters.point_id <= points[-1].point_id:
+        return counters
+    start_ns = points[-1].clock_ns - _RECOUNT_INTERVAL_NS
+    earlier_ids = (point.point_id for point in points if point.clock_ns <= start_ns)
+    return ChangeCounters(max(earlier_ids, default=points[0].point_id))
+
+
+def _find_start_index(points: list[Point], counters: ChangeCounters) -> int:
+    return points.index(_find_retained_point(points, counters.point_id))
+
+
+def _split_steps(points: list[Point]) -> Iterator[list[Point]]:
+    """Yield lists of at least two points. Each starts with the last point of the previous one."""
+    start_index = row_count = 0
+    for index, point in enumerate(points[1:], start=1):
+        row_count += point.stats.inode_count
+        is_full = index - start_index >= _WINDOWS_PER_STEP or row_count >= _ROWS_PER_STEP
+        if is_full or point is points[-1]:
+            yield points[start_index : index + 1]
+            start_index, row_count = index, 0
+
+
+def _can_have_mass_change(points: Iterable[Point]) -> bool:
+    return any(point.entry_count >= MIN_RECENT_LOSS_COUNT for point in points)
 
 
 def _hold_points(
@@ -158,11 +223,8 @@ def _examine_windows(
     min_ctime_ns = _get_min_change_time(points, retained)
     points = _select_compared_points(points)
     interval = min(*map(_get_sampling_interval, points), _MAX_OLD_SAMPLING_INTERVAL)
-    windows = _apply_to_views(
-        repository,
-        points[-1:],
-        lambda view: list_changed_fids(view, points, interval, min_ctime_ns),
-    )
+    changed_fids = ChangedFids(points, interval, min_ctime_ns)
+    _apply_to_views(repository, points[-1:], changed_fids.scan_view)
 
     def count_window(
         base: Point, point: Point, batches: list[BitMap64], exclusions: Exclusions
@@ -170,9 +232,7 @@ def _examine_windows(
         if not exclusions.is_complete:
             _hold_before_exclusion(repository, base)
         if excluded_fids := functools.reduce(operator.sub, batches, exclusions.fids):
-            batches.append(
-                select_fids(to_series(excluded_fids).to_frame(), FID_HASH % interval == 0)
-            )
+            batches += split_fids(_select_sample(excluded_fids, interval))
         counts = [
             _apply_to_views(
                 repository, [base, point], functools.partial(_count_changes, fids, interval)
@@ -186,9 +246,9 @@ def _examine_windows(
                 [_examine_subtree(repository, due, retained, point) for due in counters.list_due()]
             )
 
-    for (base, point), batches in zip(itertools.pairwise(points), windows, strict=True):
-        exclusions = _apply_to_views(repository, [base, point], find_new_exclusions)
-        count_window(base, point, batches, exclusions)
+    for index, (base, point) in enumerate(itertools.pairwise(points)):
+        exclusions = _find_new_exclusions(repository, base, point, interval)
+        count_window(base, point, changed_fids.take_batches(index), exclusions)
         # A walk can remove the former name of a directory before it finds the new one.
         earlier = (p for p in reversed(retained) if p.is_complete and p.point_id < base.point_id)
         if exclusions.unlinked_fids and (complete := next(earlier, None)):
@@ -197,6 +257,39 @@ def _examine_windows(
                 complete, point, [], _apply_to_views(repository, [complete, point], search)
             )
         counters.point_id = point.point_id
+        write_counters(repository.store, counters)
+
+
+def _find_new_exclusions(
+    repository: Repository, base: Point, point: Point, interval: int
+) -> Exclusions:
+    """Of the files that were moved singly, the result has only those that can count."""
+    if not point.exclude_patterns:
+        return Exclusions(BitMap64(), True, BitMap64())
+
+    def read_moved_inodes(fids: BitMap64, view: View) -> pl.DataFrame:
+        sampled_fids = _select_countable(view, _select_sample(fids, interval))
+        return view.read_inodes(sampled_fids | select_possible_parents(view, fids))
+
+    relinked, file_fids, directory_fids = RelinkedFids(), BitMap64(), BitMap64([ROOT_FID])
+    _apply_to_views(repository, [base, point], relinked.scan_views)
+    for fids in split_fids(relinked.fids):
+        inodes = _apply_to_views(repository, [base], functools.partial(read_moved_inodes, fids))
+        file_fids |= select_fids(inodes, has_file_type(stat.S_IFREG))
+        directory_fids |= select_fids(inodes, has_file_type(stat.S_IFDIR))
+    search = functools.partial(search_directories, directory_fids)
+    exclusions = _apply_to_views(repository, [base, point], search)
+    return exclusions._replace(fids=exclusions.fids | file_fids)
+
+
+def _select_sample(fids: BitMap64, interval: int) -> BitMap64:
+    return select_fids(to_series(fids).to_frame(), FID_HASH % interval == 0)
+
+
+def _select_countable(base: View, fids: BitMap64) -> BitMap64:
+    """Omit, without a lookup, most recent files that are outside the sample for any age."""
+    old_fids = select_possibly_old(base, fids, get_max_old_mtime(base.point))
+    return old_fids | _select_sample(fids, _get_sampling_interval(base.point))
 
 
 def _get_min_change_time(points: list[Point], retained: list[Point]) -> int | None:
@@ -223,7 +316,7 @@ def _postpone_counters(
             {
                 "directory_fid": pl.Series([item.directory_fid for item in batch], dtype=pl.UInt64),
                 "base_point_id": [base.point_id for base in bases],
-                "max_mtime_ns": [base.cut_time_ns - OLD_FILE_AGE_NS for base in bases],
+                "max_mtime_ns": [get_max_old_mtime(base) for base in bases],
             }
         )
         estimate = functools.partial(estimate_surviving_files, subtrees=subtrees)
@@ -268,6 +361,7 @@ def _count_changes(fids: BitMap64, old_interval: int, base: View, view: View) ->
     """Return `COUNT_SCHEMA` rows for the changes of which `fids` are one in `old_interval`."""
     interval = _get_sampling_interval(base.point)
     is_sampled = FID_HASH % interval == 0
+    fids = _select_countable(base, fids)
     base_files = select_files(base, base_inodes := base.read_inodes(fids))
     is_counted = is_sampled & ~is_in_bitmap(base.point.open_fids & fids)  # Logs are open.
     files = base_files.filter(is_counted | pl.col("is_old"))
@@ -377,6 +471,10 @@ def _get_sampling_interval(point: Point) -> int:
 
 def _find_retained_point(points: list[Point], point_id: int) -> Point:
     return next((point for point in reversed(points) if point.point_id <= point_id), points[0])
+
+
+def _find_complete_id(points: list[Point], point_id: int) -> int:
+    return _find_retained_point([p for p in points if p.is_complete] or points, point_id).point_id
 
 
 def _apply_to_views(repository: Repository, points: list[Point], function: Callable[..., T]) -> T:

@@ -10,10 +10,9 @@ from pyroaring import BitMap64
 
 from fidsync.changelog.ancestors import read_ancestor_links
 from fidsync.changelog.columns import has_file_type, is_in_bitmap, select_fids, to_bitmap
-from fidsync.changelog.fid import ROOT_FID
 from fidsync.changelog.matching import LinkedPaths, match_directories
 from fidsync.patterns import Matcher
-from fidsync.repository.format.tables import ENTRIES
+from fidsync.repository.format.tables import ENTRIES, Key
 from fidsync.repository.query.links import read_links
 from fidsync.repository.query.view import View
 
@@ -36,12 +35,20 @@ def select_excluded_fids(view: View, fids: BitMap64) -> BitMap64:
     return LinkedPaths(functools.partial(read_links, view), fids).select_excluded(patterns)
 
 
-def find_new_exclusions(base: View, view: View) -> Exclusions:
-    if not view.point.exclude_patterns:
-        return Exclusions(BitMap64(), True, BitMap64())
-    file_fids, directory_fids = _list_moved_inodes(base, view)
-    exclusions = search_directories(directory_fids | BitMap64([ROOT_FID]), base, view)
-    return exclusions._replace(fids=exclusions.fids | file_fids)
+class RelinkedFids:
+    """Collects the FIDs that have gained or lost an entry between two points."""
+
+    def __init__(self) -> None:
+        self.fids = BitMap64()
+        self._start: Key | None = None
+
+    def scan_views(self, base: View, view: View) -> None:
+        """After an error, a further call continues the scan."""
+        for entries in view.scan_changes(ENTRIES, base.point_id, self._start):
+            self.fids |= to_bitmap(entries.remove("deleted")["fid"])
+            if not base.point.is_complete:  # A walk can remove a directory's former name later.
+                self.fids |= to_bitmap(base.lookup_entries(entries)["fid"])
+            self._start = ENTRIES.get_key(entries, -1)
 
 
 def search_directories(root_fids: BitMap64, base: View, view: View) -> Exclusions:
@@ -90,16 +97,3 @@ def scan_exclusion_ids(views: Sequence[View], fids: BitMap64) -> Iterator[tuple[
         earlier_fids = select_excluded_fids(views[middle], fids)
         yield from scan_exclusion_ids(views[: middle + 1], earlier_fids)
         yield from scan_exclusion_ids(views[middle:], fids - earlier_fids)
-
-
-def _list_moved_inodes(base: View, view: View) -> tuple[BitMap64, BitMap64]:
-    """Return the files and the directories of `base` that have gained or lost an entry."""
-    file_fids, directory_fids = BitMap64(), BitMap64()
-    for entries in view.scan_changes(ENTRIES, base.point_id):
-        fids = to_bitmap(entries.remove("deleted")["fid"])
-        if not base.point.is_complete:  # A walk can remove the former name of a directory later.
-            fids |= to_bitmap(base.lookup_entries(entries)["fid"])
-        inodes = base.read_inodes(fids)
-        file_fids |= select_fids(inodes, has_file_type(stat.S_IFREG))
-        directory_fids |= select_fids(inodes, has_file_type(stat.S_IFDIR))
-    return file_fids, directory_fids

@@ -24,15 +24,14 @@ from fidsync.repository.format.mass_change import MassChange
 from fidsync.repository.format.tables import ENTRIES, PENDING
 from fidsync.repository.mass_changes.changes import (
     COMPARED_FILE_COUNT,
-    FID_HASH,
+    ChangedFids,
     add_name_stems,
     compare_files,
     estimate_overwritten_fraction,
-    list_changed_fids,
-    scan_inode_versions,
     select_files,
 )
 from fidsync.repository.mass_changes.exclusions import scan_exclusion_ids, select_excluded_fids
+from fidsync.repository.mass_changes.scans import FID_HASH, scan_inode_versions
 from fidsync.repository.query.directories import join_first_links, read_parent_directories
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
@@ -199,7 +198,9 @@ class SubtreeComparison:
         @functools.cache
         def has_loss_after(index: int) -> bool:
             before, after = open_view(index), open_view(index + 1)
-            [batches] = list_changed_fids(after, points[index : index + 2])
+            changed_fids = ChangedFids(points[index : index + 2])
+            changed_fids.scan_view(after)
+            batches = changed_fids.take_batches(0)
             return any(self._has_loss(before, after, fids, directory_fid) for fids in batches)
 
         def list_candidates(start_id: int) -> range:

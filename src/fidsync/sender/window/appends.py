@@ -13,7 +13,7 @@ from fidsync.changelog.ranges import END
 from fidsync.changelog.tails import DIGEST_BYTES, RECORD_BYTES, TAIL_COLUMNS
 from fidsync.protocol.frames import decode_frame, encode_frame
 from fidsync.protocol.receiver import HashRanges
-from fidsync.repository.mass_changes.changes import FID_HASH
+from fidsync.repository.mass_changes.scans import FID_HASH
 from fidsync.repository.store.base import HASH_BYTES
 from fidsync.sender.tasks.context import read_readable_files
 from fidsync.sender.tasks.spans import subtract_spans
