@@ -19,6 +19,8 @@ Each entry gives a run or a check, its method and what it found.
 - [Faults at full size](faults-at-full-size.md)
 - [Small files on 64 shards](small-files-on-64-shards.md)
 - [The window on separate machines, with local lookups](window-on-local-lookups.md)
+- [An outage of 800 million records](800-million-records.md)
+- [Slow cuts at 40,000 changes per second](slow-cuts-at-full-load.md)
 
 ## Checks
 
