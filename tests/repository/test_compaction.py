@@ -341,6 +341,35 @@ def test_unmatched_delete_is_reported_until_a_full_comparison(repository, name, 
     tasks.check_integrity()
 
 
+@pytest.mark.parametrize("is_merged_alone", [False, True])
+def test_delete_is_not_unmatched_after_a_later_entry_has_replaced_its_entry(
+    repository, monkeypatch, is_merged_alone
+):
+    """The dense runs are in one level, and the sparse run of the tombstone between them is not."""
+    monkeypatch.setattr(levels, "RUN_ROWS", 16)
+    monkeypatch.setattr(levels, "LEVEL_RATIO", 2)
+    tasks, state = create_maintenance(repository), None
+    for new_fid, other_count in ((2, 15), (None, 0), (3, 15)):
+        window = Window(repository, state)
+        window.set_entry(1, b"file", new_fid)
+        for index in range(other_count):
+            window.set_entry(1, b"%d.%d" % (index, new_fid), 4)
+        window.publish()
+        state = window.state
+        if new_fid is None:
+            [run] = [run for run in list_runs(repository) if run.level == 0]
+            execute_job(claim_runs(repository, [run]))
+        prune_points(repository, KEEP_NOTHING)
+        while tasks.compact_once(levels.MergeScope.OVERLAPS):
+            pass
+    [tombstone_run] = [run for run in list_runs(repository) if run.level == 1]
+    assert sum(run.row_count for run in list_runs(repository)) == 2 * 15 + 2
+    inputs = [tombstone_run] if is_merged_alone else list_runs(repository)
+    execute_job(claim_runs(repository, inputs))
+    tasks.reclaim_space()
+    tasks.check_integrity()
+
+
 @pytest.mark.parametrize("is_collected", [False, True])
 def test_expired_claim_commits_nothing(repository, monkeypatch, is_collected):
     history, tasks = History(repository), create_maintenance(repository)

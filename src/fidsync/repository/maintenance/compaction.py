@@ -22,7 +22,7 @@ from fidsync.repository.format.catalog import Catalog
 from fidsync.repository.format.fid_ranges import format_range_tag
 from fidsync.repository.format.manifest import Compaction, Manifest, generate_key
 from fidsync.repository.format.runs import Bounds, Run, RunWriter
-from fidsync.repository.format.tables import CHUNKS, CONTENTS, INODES, TABLES
+from fidsync.repository.format.tables import CHUNKS, CONTENTS, ENTRIES, INODES, TABLES
 from fidsync.repository.liveness import renew_periodically
 from fidsync.repository.maintenance import levels
 from fidsync.repository.maintenance.claims import ClaimKey, cancel_claims, list_claims, renew_claim
@@ -35,6 +35,7 @@ from fidsync.repository.maintenance.key_density import (
 )
 from fidsync.repository.maintenance.levels import Merge, MergeScope, ReclaimGoal
 from fidsync.repository.maintenance.versions import VersionFilter
+from fidsync.repository.query.key_ranges import KeyRanges
 from fidsync.repository.query.view import View
 from fidsync.repository.repository import Repository
 from fidsync.repository.store.base import ObjectMissingError
@@ -140,7 +141,7 @@ class CompactionJob:
         self._may_split = len(merge.inputs) > 1
         self._has_changes = self._may_split or merge.inputs[0].needs_lookup_blocks
         self._is_claimed = True
-        self._repacked_bytes = 0
+        self._repacked_bytes = self._unmatched_delete_count = 0
 
     @classmethod
     def claim(
@@ -185,7 +186,7 @@ class CompactionJob:
             input_keys=self.input_keys,
             outputs=self._assign_levels(outputs),
             repacked_bytes=self._repacked_bytes,
-            unmatched_delete_count=self._filter.unmatched_delete_count,
+            unmatched_delete_count=self._unmatched_delete_count,
         )
         self._committer.commit_compaction(result)
         logger.info(
@@ -216,6 +217,8 @@ class CompactionJob:
             next_rows = next(batches, None)
             next_fid = None if next_rows is None else next_rows.item(0, 0)
             kept_rows = self._filter.filter_batch(rows, self._find_earlier_resets(rows), next_fid)
+            if self._filter.unmatched_deletes.height:
+                self._count_unmatched_deletes()
             if self._table is CONTENTS and self.merge.output_level >= levels.FIRST_SORTED_LEVEL:
                 kept_rows = self._drop_stale_hints(kept_rows)
             if applies_resets and kept_rows.height:
@@ -233,6 +236,12 @@ class CompactionJob:
             self._has_changes = self._has_changes or not kept_rows.equals(rows)
             yield kept_rows
             rows = next_rows
+
+    def _count_unmatched_deletes(self) -> None:
+        ranges = KeyRanges.from_entries(self._filter.unmatched_deletes)
+        with contextlib.suppress(*LOSS_ERRORS):  # The scrub reports it.
+            versions = self._view.read_versions(ENTRIES, ranges)
+            self._unmatched_delete_count += self._filter.count_unexplained_deletes(versions)
 
     def _coalesce_extents(self, rows: pl.DataFrame, next_fid: int | None) -> pl.DataFrame:
         if (merged_rows := self._coalescer.merge_rows(rows)) is not rows:

@@ -34,7 +34,8 @@ class VersionFilter:
     """Filters batches of the input runs. `other_runs` are the table's remaining runs in `base`."""
 
     def __init__(self, table: Table, epoch: int, base: Manifest, other_runs: Sequence[Run]) -> None:
-        self.unmatched_delete_count = 0
+        # The tombstones of the last `entries` batch that follow no entry with their FID.
+        self.unmatched_deletes = ENTRIES.schema.to_frame()
         self._table = table
         self._batch_keys: tuple[Key, Key] = (), ()  # Of the last batch, before it was filtered.
         self._backfill_point_id = _find_backfill_point_id(base)
@@ -92,6 +93,20 @@ class VersionFilter:
         intervals, reset_intervals = map(self.retained_ids.searchsorted, (point_ids, reset_ids))
         return rows.filter((point_ids >= reset_ids) | (intervals != reset_intervals))
 
+    def count_unexplained_deletes(self, versions: pl.DataFrame) -> int:
+        """Count the `unmatched_deletes` that none of `versions` supersedes in their interval.
+
+        A merge without such a tombstone drops its entry if it has the superseding version.
+        """
+        deletes, versions = (
+            rows.select(*ENTRIES.key_columns, "point_id").with_columns(
+                interval=self.retained_ids.searchsorted(rows["point_id"].to_numpy())
+            )
+            for rows in (self.unmatched_deletes, versions)
+        )
+        newest = versions.group_by(*ENTRIES.key_columns, "interval").agg(pl.max("point_id"))
+        return deletes.join(newest, deletes.columns, "semi").height
+
     def find_merge_intervals(self, rows: pl.DataFrame) -> NDArray[np.intp]:
         """Return equal numbers for rows of one file that neither a point nor another run separates.
 
@@ -132,15 +147,15 @@ class VersionFilter:
         return mask
 
     def _check_deletes(self, rows: pl.DataFrame, has_previous: Mask) -> pl.DataFrame:
-        """Count the tombstones that match no entry, and clear the FID of each one checked."""
+        """Set `unmatched_deletes`, and clear the FID of each tombstone that was checked."""
         deleted, fids = rows["deleted"].to_numpy(), rows["fid"].fill_null(0).to_numpy()
-        is_unchecked = deleted & (fids != 0)
+        is_unchecked, self.unmatched_deletes = deleted & (fids != 0), rows.clear()
         if not is_unchecked.any():
             return rows
         is_matched = has_previous & ~np.roll(deleted, 1) & (fids == np.roll(fids, 1))
         is_unmatched = ~is_matched & ~self._may_have_older_rows(rows)
         is_counted = is_unchecked & (rows["point_id"].to_numpy() > self._unchecked_point_id)
-        self.unmatched_delete_count += int((is_counted & is_unmatched).sum())
+        self.unmatched_deletes = rows.filter(is_counted & is_unmatched)
         is_decided = is_unchecked & (is_matched | is_unmatched)
         return _convert_to_tombstones(rows, is_decided, pl.col("fid"))
 
