@@ -212,6 +212,32 @@ def test_sparse_tombstones_are_reclaimed_in_bounded_merges(repository, small_lim
     history.check_points()
 
 
+def test_rotation_reaches_every_run_although_all_become_due_again(repository):
+    window = Window(repository)
+    window.set_inode(1, 0)
+    window.publish()
+    [template] = list_runs(repository)
+    runs = [
+        replace(
+            template,
+            epoch=epoch,
+            object_key=f"{epoch}.{fid}",
+            first_row_key=(fid,),
+            last_row_key=(fid,),
+            fid_set=None,
+            row_count=levels.RUN_ROWS,
+            level=3,
+            clock_ns=0,
+        )
+        for epoch in (1, 2)
+        for fid in range(3)
+    ]
+    for clock_ns in range(1, len(runs) + 1):  # Points are pruned during each merge.
+        merge = levels.choose_merge(runs, set(), levels.ReclaimGoal(clock_ns, 1, set(), None))
+        runs = [replace(run, clock_ns=clock_ns) if run in merge.inputs else run for run in runs]
+    assert all(run.clock_ns for run in runs)
+
+
 def test_outputs_are_split_at_the_bounds_of_owned_ranges():
     fids = [(index << 27) + (offset << 10) + 5 for index in range(3, 9) for offset in range(100)]
     groups = [

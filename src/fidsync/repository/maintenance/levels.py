@@ -98,8 +98,8 @@ def choose_merge(
             for runs, tree in sorted(overlaps, key=lambda item: -len(item[0])):
                 yield tree.merge_overlapping(runs)
         if scope >= MergeScope.ALL:
-            for tree in trees:
-                yield from tree.reclaim_runs()
+            merges = (merge for tree in trees for merge in itertools.islice(tree.reclaim_runs(), 1))
+            yield from sorted(merges, key=lambda merge: merge.inputs[0].clock_ns)
 
     return next(generate_merges(), None)
 
@@ -198,8 +198,9 @@ class _Tree:
             # The rows of later points cannot make a row unneeded.
             upper_runs += [run for run in runs if run.min_point_id <= self._goal.prune_point_id]
             flags = self._match_due_runs(runs, upper_runs)
-            if True in flags:
-                start = flags.index(True)
+            if indexes := list(itertools.compress(range(len(runs)), flags)):
+                # In key order, a rotation slower than its rate limit would never reach the end.
+                start = min((runs[index].clock_ns, index) for index in indexes)[1]
                 end = [*flags, False].index(False, start)
                 yield self._merge_due_runs(runs[start:end], upper_runs)
             if level == 0:  # Lookups would suffer if its runs waited for a long merge.
