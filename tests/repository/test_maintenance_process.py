@@ -1,9 +1,12 @@
 import os
 import signal
+import threading
 
 import psutil
 
-from fidsync.repository.maintenance import levels
+from fidsync.repository.maintenance import levels, runner
+from fidsync.repository.maintenance.compaction import LocalCommitter
+from fidsync.repository.maintenance.reports import REPORT_PREFIX
 from fidsync.repository.repository import Repository
 from tests.repository.model import History, list_runs
 from tests.support.waiting import wait_until
@@ -46,3 +49,21 @@ def test_merge_process_compacts_beside_a_stopped_maintenance_process(create_clus
     merge_process.kill()
     wait_until(lambda: "merge process ended with exit code -9" in cluster.read_log(name))
     maintenance_process.resume()
+
+
+def test_merge_process_directs_the_scrub_to_an_object_that_it_failed_to_read(
+    repository, monkeypatch
+):
+    monkeypatch.setattr(runner, "POLL_INTERVAL_SECONDS", 0.01)
+    History(repository).publish_windows(levels.FANOUT)
+    store, stop = repository.store, threading.Event()
+    store.delete(key := list_runs(repository)[0].object_key)
+    arguments = Repository.open(store.url), stop, lambda _: None, LocalCommitter(repository)
+    (thread := threading.Thread(target=runner.run_merges, args=arguments)).start()
+    try:
+        wait_until(
+            lambda: any(key.encode() in store.get(k) for k in store.list_keys(REPORT_PREFIX))
+        )
+    finally:
+        stop.set()
+        thread.join()

@@ -45,6 +45,7 @@ from fidsync.repository.maintenance.ledger import LedgerInvalidError
 from fidsync.repository.maintenance.levels import FIRST_SORTED_LEVEL, MergeScope
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
+from fidsync.repository.maintenance.reports import report_damage
 from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
 from fidsync.repository.repository import Repository
@@ -396,8 +397,14 @@ def run_merges(
     """Run only the merges that make lookups cheaper, until `stop` is set. For further processes."""
     maintenance, errors = Maintenance(repository, None, stop, committer), ErrorSet(report_error)
 
+    def merge_once() -> bool:
+        try:
+            return maintenance.compact_once(MergeScope.OVERLAPS)
+        finally:
+            report_damage(repository)  # This process has no scrub that would take its failed keys.
+
     def merge_runs(name: str) -> None:
-        while not stop.is_set() and maintenance.compact_once(MergeScope.OVERLAPS):
+        while not stop.is_set() and merge_once():
             errors.set_error(name, None)
         errors.set_error(name, None)
 
