@@ -43,19 +43,19 @@ MAX_MERGE_COUNT = 500  # Without a new commit. More indicate a policy that never
 
 LIMIT_CHOICES = [
     (runs, "ROW_GROUP_ROWS", [2, 4, 16]),
-    (runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", [1, 6, 1000]),
+    (runs, "MIN_LOOKUP_BLOCK_RUN_ROWS", [1, 1, 6, 1000]),
     (runs, "MAX_FID_SET_BYTES", [0, 512]),
     (lookup_blocks, "BLOCK_ROWS", [2, 64]),
     (history, "MIN_OMITTED_ROWS_PER_FID", [1, 2, 64]),
     (scanner, "BATCH_MEMORY_BYTES", [1, 1000, 4000]),
-    (block_reader, "_MIN_DEFERRED_COUNT", [0, 1, 256]),
+    (block_reader, "_MIN_DEFERRED_COUNT", [0, 0, 1, 256]),
     (block_reader, "_BATCH_RUN_COUNT", [2, 128]),
     (block_reader, "_BATCH_BLOCK_COUNT", [1, 16_384]),
     (scanning, "PARTITION_ROW_COUNT", [8, 400_000]),
     (scanning, "_SCANNED_ROWS_PER_LOOKUP", [0, 200]),
     (coalesce, "GROWTH_FACTOR", [2]),
     (coalesce, "ROW_BYTES", [0, 4, 256]),
-    (levels, "RUN_ROWS", [4, 8, 24]),
+    (levels, "RUN_ROWS", [4, 8, 24, 100]),
     (levels, "LEVEL_RATIO", [2, 3]),
     (levels, "FANOUT", [2, 3]),
     (levels, "MAX_MERGED_RUNS", [8, 16]),
@@ -67,8 +67,12 @@ LIMIT_CHOICES = [
 class TableModel:
     """Keeps every row that a writer has committed, and resolves a point by replaying them."""
 
-    def __init__(self, repository, generator):
+    def __init__(self, repository, generator, has_metadata):
+        """Without `has_metadata`, all merges are of file data, and those of any runs are common."""
         self.repository, self.random = repository, generator
+        self._has_metadata = has_metadata
+        self._deferral_probability = generator.choice([0, 0.1, 0.4])
+        self._prune_probability = generator.choice([0.6, 0.9, 1])
         self.rows = {table: [] for table in (ENTRIES, INODES, CHUNKS, PENDING)}
         self._tasks, self._repacker = create_maintenance(repository), Repacker(repository.store)
         self._merges = []
@@ -78,9 +82,10 @@ class TableModel:
         steps = [self._publish_window, self._commit_batch, self._prune_points]
         steps += [self._claim_merges, self._execute_merges, self._tasks.collect_garbage]
         self._publish_window()
+        weights = [5, self.random.choice([1, 4]), 3, 4, 4, 1]
         for index in range(1, count + 1):
-            self.random.choices(steps, [5, 2, 2, 4, 4, 1])[0]()
-            if index % 20 == 0:
+            self.random.choices(steps, weights)[0]()
+            if index % 10 == 0:
                 self.check_points()
 
     def check_reclaimed_space(self):
@@ -110,22 +115,17 @@ class TableModel:
             selected = self.random.choice([new_scanner, self.repository.scanner])
             view = View(self.repository.catalog, selected, manifest, manifest.epoch, point_id)
             self._check_chunks(view)
-            self._check_entries(view)
-            for table in (ENTRIES, INODES, PENDING):
-                self._check_table(view, table, base_id)
+            self._check_table(view, PENDING, base_id)
+            if self._has_metadata:
+                self._check_entries(view)
+                self._check_table(view, ENTRIES, base_id)
+                self._check_table(view, INODES, base_id)
 
     def _publish_window(self, defers_data=True):
         window, generator = Window(self.repository), self.random
         point_id, rows = window.point_id, defaultdict(list)
-        entries = self._resolve_rows(ENTRIES, point_id)
-        for key in generator.sample(list(itertools.product(DIRECTORY_FIDS, NAMES)), 5):
-            is_deleted = key in entries and generator.random() < 0.6
-            fid = entries[key]["fid"] if is_deleted else generator.choice(FIDS)
-            rows[ENTRIES].append(_create_row(ENTRIES, key, fid=fid, deleted=is_deleted))
-        start = generator.randrange(len(FIDS))
-        for fid in generator.choice([FIDS, FIDS[start:][:8], generator.sample(FIDS, 4)]):
-            is_deleted = generator.random() < 0.3
-            rows[INODES].append(_create_row(INODES, (fid,), size=point_id, deleted=is_deleted))
+        if self._has_metadata:
+            self._change_metadata(rows, point_id)
         old_fids = self._list_pending_fids(point_id)
         for fid in generator.sample(FILE_FIDS, 3):
             self._change_file(rows, fid, window.plan_id, point_id, defers_data)
@@ -143,9 +143,21 @@ class TableModel:
         )
         self.repository.publish_window(window.plan_id, position, new_runs, WindowStats(), changes)
 
+    def _change_metadata(self, rows, point_id):
+        generator = self.random
+        entries = self._resolve_rows(ENTRIES, point_id)
+        for key in generator.sample(list(itertools.product(DIRECTORY_FIDS, NAMES)), 5):
+            is_deleted = key in entries and generator.random() < 0.6
+            fid = entries[key]["fid"] if is_deleted else generator.choice(FIDS)
+            rows[ENTRIES].append(_create_row(ENTRIES, key, fid=fid, deleted=is_deleted))
+        start = generator.randrange(len(FIDS))
+        for fid in generator.choice([FIDS, FIDS[start:][:8], generator.sample(FIDS, 4)]):
+            is_deleted = generator.random() < 0.3
+            rows[INODES].append(_create_row(INODES, (fid,), size=point_id, deleted=is_deleted))
+
     def _change_file(self, rows, fid, plan_id, point_id, defers_data):
         generator, ends = self.random, self._block_ends[fid]
-        if generator.random() < 0.2:
+        if generator.random() < 0.12:
             ends.clear()
             ends[0] = length = generator.choice([0, 20])
             rows[CHUNKS].append(self._create_chunk(fid, 0, length, resets_file=True))
@@ -171,7 +183,7 @@ class TableModel:
             for _ in range(generator.randint(1, 3)):
                 offset, length = start + ends.get(block, 0), generator.choice([4, 8])
                 ends[block] = offset + length - start
-                if defers_data and offset and action > 0.93:
+                if defers_data and offset and generator.random() < self._deferral_probability:
                     rows[PENDING].append(
                         _create_row(PENDING, (fid, offset, plan_id), length=length)
                     )
@@ -229,7 +241,8 @@ class TableModel:
                 new_runs.append(run)
         return new_runs
 
-    def _prune_points(self, probability=0.6):
+    def _prune_points(self, probability=None):
+        probability = probability or self._prune_probability
         manifest, repository = self.repository.read_manifest(), self.repository
         point_ids = catalog.get_point_ids(manifest)
         removed_ids = BitMap64(i for i in point_ids if self.random.random() < probability)
@@ -246,18 +259,19 @@ class TableModel:
     def _claim_merges(self):
         generator, manifest = self.random, self.repository.read_manifest()
         goal = levels.ReclaimGoal(manifest.prune_clock_ns, manifest.prune_point_id, set(), None)
-        scope = generator.choice([None, *levels.MergeScope, levels.MergeScope.OVERLAPS])
+        scopes = [None] * (1 if self._has_metadata else 6)
+        scope = generator.choice([*scopes, *levels.MergeScope, levels.MergeScope.OVERLAPS])
 
         def choose_merge(_manifest, live_runs, claimed_keys):
             if scope is not None:
                 return levels.choose_merge(live_runs, claimed_keys, goal, scope)
-            table = generator.choice([CHUNKS, *self.rows]).name
+            table = generator.choice([CHUNKS, *filter(self.rows.get, self.rows)]).name
             free = [r for r in live_runs if r.table == table and r.object_key not in claimed_keys]
-            inputs = generator.sample(free, min(len(free), generator.randint(1, 5)))
+            inputs = generator.sample(free, min(len(free), generator.choice([1, 2, 3, 8])))
             return levels.Merge(inputs, generator.randint(1, 4)) if inputs else None
 
         jobs = iter(lambda: CompactionJob.claim(self.repository, choose_merge, None), None)
-        self._merges += itertools.islice(jobs, 6)
+        self._merges += itertools.islice(jobs, generator.randint(1, 6))
 
     def _execute_merges(self):
         """The other merges keep their bases while later commits replace the runs in those."""
@@ -385,7 +399,7 @@ def run_model(repository, monkeypatch, seed, step_count):
     generator = random.Random(seed)
     for module, name, values in LIMIT_CHOICES:
         monkeypatch.setattr(module, name, generator.choice(values))
-    model = TableModel(repository, generator)
+    model = TableModel(repository, generator, has_metadata=seed % 2 == 0)
     model.run_steps(step_count)
     model.check_reclaimed_space()
 
