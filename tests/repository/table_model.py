@@ -95,9 +95,10 @@ class TableModel:
         while (manifest := self.repository.read_manifest()).backfill or manifest.pending.files.fids:
             self._commit_batch()
         self._publish_window(defers_data=False)
-        self._prune_points(probability=1)
-        pruned = self.repository.read_manifest()
-        assert not all(self._tasks.compact_once(pruned=pruned) for _ in range(MAX_MERGE_COUNT))
+        for _ in range(2):  # See tests/known_issues/test_compaction.py.
+            self._prune_points(probability=1)
+            pruned = self.repository.read_manifest()
+            assert not all(self._tasks.compact_once(pruned=pruned) for _ in range(MAX_MERGE_COUNT))
         self._tasks.collect_garbage()
         self._tasks.check_integrity()
         self.check_points()
