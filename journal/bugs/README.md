@@ -48,6 +48,7 @@ Each entry gives a bug, its cause and its fix.
 - [A failback that copied also accepted a later rollback of a server](copying-failback-accepted-a-rollback.md)
 - [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [Counters decreased when a worker restarted](counters-of-a-restarted-worker.md)
+- [Damage that only a merge process had seen](damage-found-by-a-merge-process.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
@@ -294,6 +295,8 @@ Each entry gives a bug, its cause and its fix.
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
 - [Two writers deleted both generations of a state](rotation-deleted-both-generations.md)
+- [A rotation that never reached the highest keys](rotation-in-key-order.md)
+- [Rows that a merge separates from their reset](rows-separated-from-their-reset.md)
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
 - [The runbook's rsync left out a file whose name an excluded directory had](rsync-failback-onto-an-excluded-directory.md)
 - [The rsync failback kept hard links that jobs had separated](rsync-failback-separated-links.md)
@@ -326,6 +329,7 @@ Each entry gives a bug, its cause and its fix.
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
 - [`status` did not report a stopped worker](stopped-worker-in-status.md)
 - [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)
+- [A correct delete that was reported as unmatched](superseded-entry-of-a-tombstone.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
