@@ -114,7 +114,7 @@ That is one to two windows. Over the whole run, merges read 3.3 billion rows in 
 
 **The passes of the leader's retention task diverged.** They took 4 to 7 s at 160,000/s, 16 to 34 s at the next step, and then 41, 55, 90 and 205 s. No later one that took over 3 s ended on that host.
 Six minutes after the load, `inodes` still had 269 million rows for 37 million files, although points are kept for 60 s. That task first examines each new point for mass changes, and prunes only examined ones, so the detector is the likely cause.
-I did not confirm that. No alert reported it. Compaction was therefore measured almost without dropping old versions or repacking.
+A [later analysis](../decisions/detector-keeps-up.md) confirmed that. No alert reported it. Compaction was therefore measured almost without dropping old versions or repacking.
 
 ## Power loss
 
