@@ -10,7 +10,7 @@ import pytest
 from fidsync.changelog.ranges import MAX_FILE_BYTES
 from fidsync.config import ReplicationConfig
 from fidsync.protocol.receiver import OpenBackfill, ReplaceChunks
-from fidsync.protocol.tasks import ChunkTask, InodeTask
+from fidsync.protocol.tasks import ChunkTask, InodeResult, InodeTask
 from fidsync.sender.tasks.spans import SPAN_SCHEMA
 from fidsync.sender.window.budget import Budget, DataRate
 from fidsync.sender.window.pending import SpanQueue
@@ -181,3 +181,16 @@ def test_stall_renews_the_budget_once_for_a_short_rest(simulation, stalled_index
         assert simulation.run_cycle().last_point.is_complete == is_complete
     simulation.finish_replication()
     assert not simulation.find_violations()
+
+
+def test_short_queue_beside_inode_tasks_keeps_the_extension():
+    """A renewal would start the budget before the metadata ends, and end the extension."""
+    steps = mock.MagicMock(**{"executor.read_clock.return_value": 2, "plan.task_slot_count": 1})
+    budget = Budget(ReplicationConfig(), 1, False, elapsed_seconds=15, data_rate=DataRate(1e9))
+    stream = SpanStream(steps, budget)
+    stream._start_time, stream._added_bytes, stream._copied_bytes = 0, 10**8, 10**8
+    spans = pl.DataFrame([(1, 0, 1000, True, False, 1000, 1000, 1)], SPAN_SCHEMA, orient="row")
+    stream.add_spans(spans, InodeResult())
+    assert stream._take_task() is None
+    stream._deadline = 2 + budget.data_seconds  # The last inode task has ended.
+    assert stream._extend_deadline(2) == 2 + budget.elapsed_seconds

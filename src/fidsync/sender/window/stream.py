@@ -142,8 +142,8 @@ class SpanStream:
             seconds = self._remaining_seconds if queued_bytes >= _MIN_TASK_BYTES else 0
         else:
             seconds = self._extend_deadline(now) - now
-        if seconds <= 0 and queued_bytes:
-            seconds = self._renew_budget(now)
+            if seconds <= 0 and queued_bytes:
+                seconds = self._renew_budget(now)
         if seconds <= 0 or not queued_bytes:
             return None
         # The last tasks shrink, so that all senders finish together.
