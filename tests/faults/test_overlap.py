@@ -2,7 +2,9 @@
 
 import contextlib
 import functools
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -11,10 +13,12 @@ from fidsync.control.state import SourceState
 from fidsync.errors import UnreachableError
 from fidsync.protocol.tasks import ScanTask
 from fidsync.sender.coordinator import cuts
+from fidsync.sender.coordinator.dispatcher import Dispatcher, Progress
 from tests.faults import history
 from tests.faults.simulation.leader import LeaderSimulation
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path, write_blocks
+from tests.faults.simulation.source import MemoryShard
 from tests.faults.wrapping import patch_function
 
 
@@ -161,4 +165,57 @@ def test_fault_beside_the_cut(simulation, fault, moment):
 
     run_overlapped_cycle(simulation, **{moment: apply_fault})
     simulation.run_cycle()
+    assert_promises(simulation)
+
+
+@pytest.mark.parametrize("is_overlapped", [True, False])
+def test_resync_does_not_use_a_cut_that_precedes_its_request(simulation, is_overlapped):
+    def change_without_record():
+        simulation.after_barrier = lambda: None
+        with mock.patch.object(MemoryShard, "append_record"):
+            simulation.client.execute_operation("chmod", path, value=0o600)
+        fid = simulation.client.model.inodes[path].fid
+        SourceState(simulation.source, "fidsync").request_resync(fid)
+
+    path = get_path("first")
+    simulation.finish_replication()
+    simulation.run_cycle()  # The file is no longer checked again.
+    if is_overlapped:
+        assert run_overlapped_cycle(simulation, after_cut=change_without_record) == 2
+    else:
+        simulation.after_barrier = change_without_record
+    simulation.run_cycle()
+    assert_promises(simulation)
+    assert not SourceState(simulation.source, "fidsync").read_controls().resync_requests
+
+
+def test_scan_beside_a_long_window_is_no_repetition_of_its_plan(simulation):
+    """The watchdog would cancel the publication, and destroy the snapshot of the window."""
+
+    def create_executor(plan_id, is_resumed):
+        Dispatcher(None, simulation._executor, progress, plan_id, is_resumed)
+        return simulation._executor
+
+    coordinator, progress = simulation._coordinator, Progress()
+    coordinator._create_executor = coordinator._cuts._create_executor = create_executor
+    advance_time = functools.partial(simulation.clock.advance_time, 3600)
+    assert run_overlapped_cycle(simulation, before_cut=advance_time) == 2
+    assert progress.repeated_seconds == 0
+
+
+def test_failed_release_of_a_snapshot_prevents_the_cut(simulation):
+    """It would be the third snapshot, and be discarded in any case."""
+
+    def submit(function):
+        with ThreadPoolExecutor(1) as executor:  # The future keeps an error.
+            return executor.submit(function)
+
+    assert run_overlapped_cycle(simulation) == 2
+    error = UnreachableError("the server is down")
+    with (
+        mock.patch.object(simulation.source, "destroy_snapshot", side_effect=error),
+        mock.patch.object(simulation._executor, "submit", submit),
+    ):
+        assert run_overlapped_cycle(simulation) == 0
+    assert len(simulation.source.snapshots) == 2
     assert_promises(simulation)

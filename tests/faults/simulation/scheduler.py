@@ -110,6 +110,9 @@ class BackgroundCall:
             yield_control()
         return self._future.result()
 
+    def exception(self):
+        return self._future.exception(timeout=0)
+
     def _call_function(self, function):
         try:
             self._future.set_result(function())

@@ -13,6 +13,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from fidsync.control.cut import CutResult, SourceController
+from fidsync.control.state import SourceState
 from fidsync.control.write_back import IndexHistory
 from fidsync.errors import FidsyncError
 from fidsync.protocol.receiver import Publish, ReplicationState
@@ -31,18 +32,21 @@ class ScannedCut(NamedTuple):
     result: CutResult
     write_back: WriteBack | None
     scan: ScanResult | None  # From the indexes of the previous cut.
+    resync_request_ids: frozenset[str]  # Those that precede the barrier.
 
 
 class CutTaker:
     def __init__(
         self,
         controller: SourceController,
+        source_state: SourceState,
         index_history: IndexHistory,
         sync_requests: SyncRequests,
         uplink: Uplink,
         create_executor: Callable[[int, bool], Executor],
     ) -> None:
         self._controller = controller
+        self._source_state = source_state
         self._index_history = index_history
         self._sync_requests = sync_requests
         self._uplink = uplink
@@ -97,11 +101,12 @@ class CutTaker:
                 steps = WindowSteps(state.plan_id, plan, executor, state.clock_ns)
                 scan = self._uplink.submit(lambda: _scan_early(steps))
 
+        request_ids = frozenset(self._source_state.read_controls().resync_requests)
         previous_cut = state.position.cut if state.position else None
         result = self._controller.take_cut(
             name, previous_cut, state.accepts_rollback, start_scan, is_published
         )
-        return ScannedCut(result, write_back, scan.result() if scan else None)
+        return ScannedCut(result, write_back, scan.result() if scan else None, request_ids)
 
 
 def _scan_early(steps: WindowSteps) -> ScanResult | None:

@@ -134,7 +134,12 @@ class Coordinator:
         self._confirmation_seconds = 0.0  # Of the last one.
         self._data_rate = DataRate()
         self._cuts = CutTaker(
-            self.controller, self.index_history, self.sync_requests, uplink, create_executor
+            self.controller,
+            self._state,
+            self.index_history,
+            self.sync_requests,
+            uplink,
+            create_executor,
         )
 
     @property
@@ -283,10 +288,15 @@ class Coordinator:
         self._failure_count = 0
         result, previous_cut = cut.result, state.position.cut if state.position else None
         check_failback_copy(self._source, state.failback_cursor, result.cut)
+        controls = expire_exclusions(self._source, self._state, state.position, result)
+        # The snapshot can lack the change for which a later resync is requested.
+        requests = {
+            k: v for k, v in controls.resync_requests.items() if k in cut.resync_request_ids
+        }
         plan = create_plan(
             state,
             result,
-            expire_exclusions(self._source, self._state, state.position, result),
+            replace(controls, resync_requests=requests),
             self._config,
             self._source.get_identity(),
             self._plan_errors.get(previous_cut.snapshot_name if previous_cut else None),
@@ -329,8 +339,9 @@ class Coordinator:
             reserves_id = self.controller.cut_interval_seconds < _MAX_RESERVATION_AGE_SECONDS
             request, next_cut = replace(request, reserves_id=reserves_id), None
             publication = self._uplink.submit(functools.partial(self._commit_window, request))
-            # A running confirmation could destroy the snapshot of the next cut.
-            if confirmation and confirmation.done():
+            # A running confirmation could destroy the snapshot of the next cut, and a failed one
+            # can have left that of the previous window.
+            if confirmation and confirmation.done() and not confirmation.exception():
                 next_cut = self._cuts.overlap_publication(base, request, publication)
             state = publication.result()
         except Exception as error:

@@ -62,9 +62,12 @@ class Progress:
         self.completion_time, self.repeated_seconds, self._attempt = time.monotonic(), 0, None
         self.catch_up = CatchUpTracker()
 
-    def record_attempt(self, plan_id: int, saved_count: int) -> None:
-        """Each attempt of a plan that keeps failing completes the same calls again."""
-        if self._attempt != (plan_id, saved_count):
+    def record_attempt(self, plan_id: int, saved_count: int, is_resumed: bool) -> None:
+        """Each attempt of a plan that keeps failing completes the same calls again.
+
+        An early scan has the `plan_id` of the window before or after it, and repeats neither.
+        """
+        if not is_resumed or self._attempt != (plan_id, saved_count):
             self._attempt, self._attempt_time = (plan_id, saved_count), time.monotonic()
         self.repeated_seconds = time.monotonic() - self._attempt_time
 
@@ -82,7 +85,7 @@ class Dispatcher:
         self._uplink = uplink
         self._progress = progress
         self._saved_results = SavedResults(self, plan_id, is_resumed, _start_saving)
-        progress.record_attempt(plan_id, self._saved_results.initial_count)
+        progress.record_attempt(plan_id, self._saved_results.initial_count, is_resumed)
         progress.catch_up = CatchUpTracker()
 
     @property
