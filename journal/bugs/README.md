@@ -17,6 +17,7 @@ Each entry gives a bug, its cause and its fix.
 - [A backfill job stalls on a slow link that keeps failing](backfill-on-a-flapping-link.md)
 - [Each idle worker had the whole bandwidth limit of its sender](bandwidth-limit-of-idle-workers.md)
 - [A stalled log reader stopped replication](blocked-log.md)
+- [A window renewed its budget before that had started](budget-renewed-during-the-metadata.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A complete point did not list the files whose cached writes it lacked](cached-writes.md)
@@ -81,6 +82,7 @@ Each entry gives a bug, its cause and its fix.
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
 - [Earlier losses hid the overwrite of added files](earlier-losses-hid-a-mass-change.md)
+- [An early scan made the watchdog cancel a long window](early-scan-counted-as-a-repetition.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [The entry count stayed wrong after a lost run](entry-count-after-a-lost-run.md)
 - [The error of an abandoned job stayed in the status](error-of-an-abandoned-job.md)
@@ -282,6 +284,7 @@ Each entry gives a bug, its cause and its fix.
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
 - [A directory that was flagged in every window kept a resync from ending](resync-beside-a-flagged-directory.md)
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
+- [A resync compared a snapshot that preceded its request](resync-on-an-earlier-cut.md)
 - [Retention pruned a replaced version after the rename of an ancestor](retention-after-a-renamed-ancestor.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)
@@ -333,12 +336,14 @@ Each entry gives a bug, its cause and its fix.
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
+- [A failed release left three snapshots](third-snapshot-after-a-failed-release.md)
 - [Each saved task result had a thread](threads-for-saved-results.md)
 - [`check --time-cut` collided with the coordinator's barrier](trial-cut-collides.md)
 - [Three messages hid their cause](unclear-messages.md)
 - [A directory with damaged entries stopped all points](unlistable-directory.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
+- [The campaign does not see a manifest copy that `verify` creates](unprobed-command-completes-a-commit.md)
 - [A directory that a walk had yet to list was not read again after an error](unread-directory-in-a-walk.md)
 - [An unreadable inode under `paths.exclude` stays pending](unreadable-excluded-inode.md)
 - [A media error on one manifest copy blocked every commit](unreadable-manifest-copy.md)
