@@ -308,6 +308,24 @@ def test_status_judges_by_the_running_objective(create_cluster):
         wait_until(lambda name=name: re.search(r"age\w* 900.0", read_metrics(cluster, name)))
 
 
+def test_reload_during_a_storage_outage_keeps_the_alert_of_the_age(create_cluster):
+    monitoring = {"poll_interval_seconds": 0.2, "max_point_age_seconds": 4}
+    cluster, alert = create_cluster({"monitoring": monitoring}), 'alert{name="point_stale"}'
+
+    def read_metric(name):
+        match = re.search(f"^fidsync_{name} (.*)", read_metrics(cluster, "receiver0"), re.MULTILINE)
+        return float(match[1]) if match else 0
+
+    cluster.run("sync")
+    wait_until(lambda: read_metric("point_id"))
+    os.rename(cluster.config.repository, cluster.directory / "unmounted")
+    wait_until(lambda: read_metric(alert) and not read_metric("point_id"))
+    cluster.update_settings({"monitoring": {"max_point_age_seconds": 2}})
+    reload_nodes(cluster)
+    wait_until(lambda: read_metric("max_point_age_seconds") == 2)
+    assert read_metric(alert)
+
+
 def test_longer_retention_applies_and_a_shorter_one_needs_prune(cluster):
     def reload_retention(seconds):
         cluster.update_settings({"retention": {"keep_all_seconds": seconds}})

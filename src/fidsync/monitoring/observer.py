@@ -145,7 +145,7 @@ class Observer:
         self._request = GetBackupStatus(point_count)
         self._leader_replied = threading.Event()
         self._partial_replies: dict[str, _NodeReply] = {}  # Of receivers that wait for their store.
-        self._last_point_time: float | None = None  # Of its cut, on the monotonic clock.
+        self.last_point_time: float | None = None  # Of its cut, on the monotonic clock.
         self._subtree_probes: dict[str, Probe[list[Subtree] | None]] = {}
         self._state_probes: list[Probe[SourceObservation]] = []
         self._shard_probes: dict[int, Probe[ShardObservation]] = {}
@@ -204,7 +204,7 @@ class Observer:
         # A restarted receiver has only the wall clocks to go by, and may underestimate the age.
         if backup := max(backups, key=lambda backup: backup.point_age_seconds or 0, default=None):
             self.record_age(backup.point_age_seconds, time.monotonic())
-        point_time = self._last_point_time
+        point_time = self.last_point_time
         return Observation(
             time_ns=time.time_ns(),
             includes_primary=self.source is not None,
@@ -230,7 +230,7 @@ class Observer:
 
     def record_age(self, age_seconds: float | None, poll_time: float) -> None:
         """Remember the newest point's age for when no receiver can read the repository."""
-        self._last_point_time = None if age_seconds is None else poll_time - age_seconds
+        self.last_point_time = None if age_seconds is None else poll_time - age_seconds
 
     def check_certificates(self) -> dict[str, float]:
         seconds_left = {}

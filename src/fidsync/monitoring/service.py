@@ -94,7 +94,9 @@ def start_monitoring(
         if (new_config := running.config) != config:
             if observer.source:
                 observer.source.close()
+            last_point_time = observer.last_point_time  # The repository can be unreadable now.
             observer = Observer(new_config, point_count=1, local_node=node)
+            observer.last_point_time = last_point_time
             sharing, probes = StatusSharing(new_config, node), _create_probes(new_config, node)
             config = new_config
 
