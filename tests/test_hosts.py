@@ -9,7 +9,8 @@ import pytest
 
 from fidsync.config import CONFIG_VARIABLE, parse_config, read_config, read_settings
 from fidsync.errors import ConfigurationError
-from fidsync.hosts import fold_messages
+from fidsync.hosts import expand_hosts, fold_messages
+from fidsync.repository.repository import Repository
 from tests.support.cli import run_fidsync
 
 
@@ -82,3 +83,21 @@ def test_check_folds_nodes_and_uses_the_configuration_variable(create_cluster):
     assert re.search(r"^error +oss\[0,2-3\],receiver0,sender0 .*refused", output, re.MULTILINE)
     assert "is not a repository" in run("points", expected_exit_code=None).stderr
     assert "absent" in run("check", "-c", "absent", expected_exit_code=2).stderr
+
+
+@pytest.mark.parametrize("command", ["points", "verify"])
+@pytest.mark.parametrize("has_file", [False, True])
+def test_repository_option_overrides_the_configuration_variable(lab_path, command, has_file):
+    """The file has a key that the repository lacks, and a source that `verify` must not use."""
+    Repository.open(url := str(lab_path.with_name("copy")), create=True)
+    lab_path.with_name("repository.key").write_text("0" * 64)
+    if not has_file:
+        lab_path.unlink()
+    run = functools.partial(run_fidsync, command, "--repository", url, expected_exit_code=None)
+    expected, actual = run(), run(env=os.environ | {CONFIG_VARIABLE: lab_path})
+    assert (actual.returncode, actual.stderr) == (expected.returncode, expected.stderr)
+    assert run("-c", lab_path).returncode == 2
+
+
+def test_hosts_with_several_ranges_are_sorted_by_name_and_number():
+    assert expand_hosts("r[9-10]n[1-2]!r9n1,a") == ["a", "r9n2", "r10n1", "r10n2"]

@@ -36,7 +36,12 @@ def expand_hosts(text: str) -> list[str]:
                 f"hosts {text!r} contains {host!r}, which is not a host name; "
                 "groups and wildcards are not supported"
             )
-    return hosts
+    return sorted(hosts, key=_split_numbers)  # ClusterShell orders only those of one range.
+
+
+def _split_numbers(host: str) -> tuple[list[str | int], str]:
+    parts = re.split("([0-9]{1,18})", host)
+    return [int(part) if index % 2 else part for index, part in enumerate(parts)], host
 
 
 def _count_hosts(term: str) -> int:
