@@ -385,6 +385,16 @@ def test_refusals_change_nothing_and_reveal_no_secret(create_cluster, tmp_path):
     assert client.call(GetSettings()).digests == before.digests
 
 
+def test_reload_cannot_move_a_server_to_another_position(create_cluster):
+    cluster = create_cluster()
+    source = read_settings(cluster.config_path)["source"]
+    for key in ("metadata_servers", "storage_servers"):
+        cluster.update_settings({"source": source | {key: source[key][::-1]}})
+        assert "another position" in cluster.run("reload", expected_exit_code=2).stderr
+    cluster.update_settings({"source": source})
+    assert set(reload_nodes(cluster).values()) == {"unchanged"}
+
+
 def test_last_running_sender_is_not_removed(create_cluster):
     cluster = create_cluster(senders=2)
     cluster.kill_node("sender1")

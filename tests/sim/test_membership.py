@@ -1,9 +1,11 @@
 """Servers that join and leave while the others, and their clients, keep an older configuration."""
 
 import contextlib
+import itertools
 import random
 
 import pytest
+from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.changelog.fid import ROOT_FID
@@ -66,6 +68,22 @@ def test_added_servers_receive_new_files_and_list_all_of_them(file_system, chang
         old_source.freeze(30)
     with pytest.raises(UnknownServerError, match="lacks the source server mds2"):
         old_source.open_snapshot(cut.name).read_inodes(BitMap64([directory_fid]))
+
+
+@pytest.mark.parametrize("keys", [["name", "address"], ["address"]])
+def test_exchanged_servers_are_neither_cut_nor_read(file_system, keys):
+    fid = file_system.client.write_file("/file", DATA)
+    cut, config = Cut(file_system.source), file_system.config
+    nodes = [
+        replace(node, **{key: getattr(other, key) for key in keys})
+        for node, other in itertools.permutations(config.source.storage_servers)
+    ]
+    config = replace(config, source=replace(config.source, storage_servers=nodes))
+    with contextlib.closing(open_source(config)) as source:
+        with pytest.raises(UnknownServerError, match="another position"):
+            read_content(source.open_snapshot(cut.name), fid)
+        with pytest.raises(UnknownServerError, match="another position"):
+            source.freeze(30)
 
 
 def test_join_just_before_a_barrier_fails_the_cut(file_system, change_servers, monkeypatch):

@@ -14,7 +14,7 @@ from fidsync.rpc.server import reduce_thread_switch_interval
 from fidsync.rpc.workers import WorkerChannel, WorkerGroup, count_workers
 from fidsync.sender.node import Sender
 from fidsync.sender.worker import SenderState, WorkerReport, serve_tasks
-from fidsync.source.factory import open_source
+from fidsync.source.factory import open_source, require_same_positions
 
 
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
@@ -30,6 +30,7 @@ def run_command(config_path: ConfigOption, name: NameOption) -> None:
     )
     sender = Sender(config, node, open_source(config), workers)
     running.add_listener(sender.apply_config)
+    running.check_change = require_same_positions
     running.prepare_exit = sender.leave_site
     sender.run({**running.handlers, **start_monitoring(running)})
 

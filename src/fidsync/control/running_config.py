@@ -40,6 +40,8 @@ class RunningConfig:
         self.node = find_node(list_role_nodes(config, role), name)  # A reload cannot change it.
         self.handlers: Handlers = {GetSettings: self._get_settings, Reload: self._reload_file}
         self.prepare_exit: Callable[[], None] = lambda: None
+        # It raises `ConfigurationError` if the second configuration must not replace the first.
+        self.check_change: Callable[[Config, Config], None] = lambda _old, _new: None
         self._path = path.absolute()
         self._role = role
         self._version = version("fidsync")  # An upgrade replaces the package before the restart.
@@ -74,6 +76,7 @@ class RunningConfig:
 
     def _describe_file(self, config: Config) -> FileState:
         role, name = self._role, self.node.name
+        self.check_change(self.config, config)
         has_node = any(node.name == name for node in list_role_nodes(config, role))
         return FileState(
             path=os.fsencode(self._path),

@@ -4,6 +4,7 @@ A server ID is the index of a metadata server, or the bitwise complement of a st
 """
 
 import enum
+from collections.abc import Mapping
 from functools import cached_property
 
 import msgspec
@@ -93,6 +94,25 @@ def map_server_ids(source: SimulatorConfig) -> dict[int, SimulatorNodeConfig]:
     """Return the configured servers, including the retired ones."""
     storage_nodes = {~index: node for index, node in enumerate(source.storage_servers)}
     return dict(enumerate(source.metadata_servers)) | storage_nodes
+
+
+def describe_moved_server(
+    nodes: Mapping[int, SimulatorNodeConfig], known: Mapping[int, Member | SimulatorNodeConfig]
+) -> str | None:
+    """Name one of `nodes` whose name or address `known` has under another server ID.
+
+    That server would answer for the files of another one, and report their data as holes.
+    """
+    for key in ("name", "address"):
+        known_values = {getattr(server, key) for server in known.values()}
+        for server_id, node in nodes.items():
+            is_own = server_id in known and getattr(known[server_id], key) == getattr(node, key)
+            if not (node.retired or is_own) and getattr(node, key) in known_values:
+                return (
+                    f"the source server with the {key} {getattr(node, key)} belongs at another "
+                    "position in [source]; keep the order of the servers, and append new ones"
+                )
+    return None
 
 
 def create_membership(source: SimulatorConfig, shard_count: int, storage_count: int) -> Membership:

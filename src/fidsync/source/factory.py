@@ -4,6 +4,8 @@ import time
 
 from fidsync.background import start_thread
 from fidsync.config import Config, SimulatorConfig
+from fidsync.errors import ConfigurationError
+from fidsync.sim.membership import describe_moved_server, map_server_ids
 from fidsync.source.interface import Source
 from fidsync.source.simulator.adapter import SimulatorSource
 
@@ -21,6 +23,15 @@ def open_source(config: Config) -> Source:
     from fidsync.source.lustre.adapter import LustreSource
 
     return LustreSource(config.source, config.primary_tls, config.replication.consumer)
+
+
+def require_same_positions(old_config: Config, config: Config) -> None:
+    """A window in progress would continue with the records or the data of other servers."""
+    old, new = old_config.source, config.source
+    if isinstance(old, SimulatorConfig) and isinstance(new, SimulatorConfig):
+        known = {key: node for key, node in map_server_ids(old).items() if not node.retired}
+        if message := describe_moved_server(map_server_ids(new), known):
+            raise ConfigurationError(f"{message}, or restart a node that has the wrong order")
 
 
 def reopen_source(source: Source, old_config: Config, config: Config) -> Source:

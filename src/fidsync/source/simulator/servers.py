@@ -19,7 +19,13 @@ from fidsync.rpc.client import Client
 from fidsync.rpc.protocol import ReplyT, Request, get_reply_type
 from fidsync.sim import messages
 from fidsync.sim.connections import Connections, get_simulator_config, require_replies, try_calls
-from fidsync.sim.membership import ROOT_SERVER_ID, Membership, is_storage, map_server_ids
+from fidsync.sim.membership import (
+    ROOT_SERVER_ID,
+    Membership,
+    describe_moved_server,
+    is_storage,
+    map_server_ids,
+)
 from fidsync.sim.messages import Thaw
 from fidsync.source.simulator.cursor import Cursor, decode_cursor
 from fidsync.source_errors import UnknownServerError
@@ -44,7 +50,8 @@ class Servers(Connections):
         self._deadline_seconds = messages.CUT_DEADLINE_SECONDS + source.barrier_seconds
         # A relay calls with the primary site's certificate, so it refuses that of the backup site.
         self._may_use_relays = config.primary_tls != config.backup_tls
-        self.names = {key: node.name for key, node in map_server_ids(source).items()}
+        self._nodes = map_server_ids(source)
+        self.names = {key: node.name for key, node in self._nodes.items()}
         self._server_ids = {client: key for key, client in self.clients.items()}
         self.storage_names = {
             client: self.names[key] for key, client in self.clients.items() if is_storage(key)
@@ -195,7 +202,13 @@ class Servers(Connections):
         return fids
 
     def _read_membership(self, snapshot_name: str | None) -> Membership:
-        return self.clients[ROOT_SERVER_ID].call(messages.GetMembership(snapshot_name))
+        membership = self.clients[ROOT_SERVER_ID].call(messages.GetMembership(snapshot_name))
+        members = {key: membership.members[key] for key in membership.list_server_ids()}
+        if message := describe_moved_server(self._nodes, members):
+            if snapshot_name is None:
+                raise UnknownServerError(message)
+            self._read_membership(None)  # Servers can have got other addresses since the cut.
+        return membership
 
     def _plan_relays(self, requests: Mapping[Client, object]) -> list[list[Client]]:
         """Return groups of servers with the same request. The first of each is their relay."""
