@@ -287,6 +287,24 @@ def test_agent_needs_no_new_file_for_settings_that_it_ignores(tmp_path):
         assert "source.file_system" in list_descriptions(file_system="other")[-1]
 
 
+@pytest.mark.parametrize(
+    ("first", "second", "is_different"),
+    [
+        ("s3://old/lab", "s3://new/lab", True),
+        ("/backup", "s3://new/lab", True),
+        ("s3://old/lab", "s3://old/lab/", False),
+        ("/backup", "/mnt/backup", False),
+    ],
+)
+def test_receiver_with_another_bucket_is_reported(tmp_path, first, second, is_different):
+    (path := tmp_path / "fidsync.toml").write_text(render_config("lustre", first, False))
+    config = read_config(path)
+    running = RunningConfig(path, config, "receiver", config.receivers[0].name)
+    settings = running.handlers[GetSettings](GetSettings(includes_details=True))
+    differences = list_differences([settings], replace(config, repository=second))
+    assert any("repository" in item.description for item in differences) == is_different
+
+
 def test_status_judges_by_the_running_objective(create_cluster):
     cluster = create_cluster(
         {"replication": MANUAL_CUTS, "monitoring": {"max_point_age_seconds": 0.001}}

@@ -48,7 +48,9 @@ def compute_digests(config: Config, role: Role, includes_local_paths: bool = Fal
     for name, section in msgspec.structs.asdict(config).items():
         if isinstance(section, msgspec.Struct):  # `to_builtins` omits the keys that are UNSET.
             settings[name] = dict.fromkeys(section.__struct_fields__) | settings[name]
-    settings = settings if includes_local_paths else _omit_local_paths(settings)
+    if not includes_local_paths:
+        url = config.repository.rstrip("/") if config.repository.startswith("s3://") else None
+        settings = _omit_local_paths(settings) | {"repository": url}
     return {
         key: hashlib.blake2b(msgspec.json.encode(value), digest_size=16).digest()
         for key, value in _flatten_settings(settings)
