@@ -49,8 +49,24 @@ No other dataset left the state `ok` in any timed `status`.
 | 1,000 pending among 10 million files | 0.80 to 1.15 |
 | 1 million pending among 10 million files | 10.5 to 11.6; then 8.4 to 9.4, once only files with several ranges were merged |
 
+## Effect on replication
+
+One sender and one receiver with one worker each, and the simulator, ran on 4 cores of a host with a load of 75. Two stopped storage servers left 399,626 files pending, beside
+`sim load --rate 500`. A reload added and removed two datasets with an objective of 5 s, which makes the search continuous. Each figure is of 25 s, in alternation.
+
+| | No dataset | Continuous search |
+|---|---|---|
+| Median time from cut to publication, s | 0.88, 0.90, 0.88 | 1.09, 1.03, 1.01 |
+| Longest, s | 1.09, 1.00, 1.09 | 1.22, 1.18, 1.45 |
+| Median commit, ms | 24, 27, 26 | 33, 33, 33 |
+| CPU of the leader's main process | 14%, 8%, 8% | 101%, 90%, 86% |
+| Its resident memory, MB | 299, 654, 685 | 799, 704, 869 |
+
+The commit accounts for less than 10 ms of the difference. The run does not separate the GIL from the competition for the four cores. During the search,
+`status` named the receivers as the bottleneck and advised adding one, which would not help.
+
 ## Open
 
 - Each search starts again, so it costs about 3 s for each million pending files. With 10 million and an objective of 5 minutes, one thread of the leader's
-  main process would search continuously. The effect on commits was not measured.
+  main process would search continuously.
 - The search was timed only on a directory, and `status` on S3 only with a small repository.
