@@ -177,6 +177,20 @@ def test_exclusions_below_a_path_are_reported(model):
     ]
 
 
+def test_files_of_fidsync_exclude_below_a_path_are_reported(model):
+    add_projects(model)
+    model.add_directory("ice/run")
+    model.add_file("ice/run/abandoned", data_version=None)
+    model.publish()
+    paths = b"/", b"/ice", b"/ice/file", b"/ocean"
+    expected = [True, True, False, False]
+    assert [item.has_exclusions for item in search_model(model, *paths)] == expected
+    model.nodes[fid := model.resolve_path("ice/run/abandoned")].data_version = 1
+    model.pending[fid] = 1  # The exact point of its ancestors still lacks its data.
+    model.publish()
+    assert [item.has_exclusions for item in search_model(model, *paths)] == expected
+
+
 def test_point_that_excluded_a_path_is_not_exact_for_it(model):
     model.exclude_patterns = ["/ice"]
     add_projects(model)
@@ -200,6 +214,13 @@ def test_damage_makes_only_its_paths_inexact_also_in_a_complete_point(model):
         assert summarize_paths(model, b"/ocean", b"/ice", b"/") == expected
         assert search_model(model, b"/ocean")[0].cause == "the backup is damaged there"
         model.publish()
+
+
+def test_damage_is_named_if_the_exact_point_precedes_the_path(model):
+    add_projects(model)
+    lose_run(model, CHUNKS, 2)
+    [report] = search_model(model, b"/ice")
+    assert report.cause == "the backup is damaged there; it did not exist yet in point 1"
 
 
 def test_only_complete_points_count_without_the_parent_index(model):

@@ -167,7 +167,7 @@ class _PathFacts(msgspec.Struct, frozen=True, kw_only=True):
     exact_age_seconds: float | None = None
     pending_file_count: int | None = None
     pending_bytes: int | None = None
-    has_exclusions: bool = False  # `paths.exclude` can match files below the path.
+    has_exclusions: bool = False  # Files below the path can be excluded.
     pending_paths: list[PendingPath] = []  # Pending ancestors, and then the largest files.
 
 

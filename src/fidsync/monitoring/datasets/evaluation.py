@@ -96,7 +96,7 @@ def describe_path(status: PathStatus) -> str:
 
 def describe_exact_point(status: PathStatus) -> str:
     age, objective = map(format_duration, (status.exact_age_seconds or 0, status.max_age_seconds))
-    suffix = ", apart from paths.exclude" if status.has_exclusions else ""
+    suffix = ", apart from exclusions" if status.has_exclusions else ""
     return f"in point {status.exact_point_id}, {age} old (objective {objective}){suffix}"
 
 

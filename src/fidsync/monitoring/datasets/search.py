@@ -25,6 +25,7 @@ from fidsync.monitoring.datasets.contents import (
     summarize_files,
     total_subtrees,
 )
+from fidsync.monitoring.datasets.exclusions import ExcludedFiles
 from fidsync.monitoring.datasets.lifetimes import (
     InexactTree,
     LifetimeReader,
@@ -96,7 +97,12 @@ def search_paths(
             complete_point = point
             break
     scanner = TableScanner(repository.open_view(manifest, last_point.point_id))
-    return _Search(scanner, points[::-1], complete_point, paths).find_points()
+    findings = _Search(scanner, points[::-1], complete_point, paths).find_points()
+    excluded_files = ExcludedFiles(repository, manifest)
+    for path, (report, exact_point, is_directory) in findings.items():
+        if exact_point and is_directory and excluded_files.is_ancestor(path, exact_point.point_id):
+            findings[path] = Finding(replace(report, has_exclusions=True), exact_point)
+    return findings
 
 
 def is_intact(manifest: Manifest, point: Point) -> bool:
@@ -336,7 +342,8 @@ class _Search:
             if not any(mask >> end - 1 & 1 for mask in target.masks.values()):
                 if not target.exists:
                     return reject_path(PathState.MISSING, f"point {point.point_id} lacks it")
-                cause = f"it did not exist yet in point {point.point_id}"
+                absence = f"it did not exist yet in point {point.point_id}"
+                cause = f"{cause}; {absence}" if cause else absence
         elif (
             not point
             or point.epoch == self._points[-1].epoch

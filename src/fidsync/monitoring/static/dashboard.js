@@ -109,7 +109,7 @@ function renderDatasets(datasets) {
     dataset.exact_age_seconds === null ? "-" : formatDuration(dataset.exact_age_seconds),
     formatDuration(dataset.max_age_seconds),
     formatPending(dataset),
-    dataset.cause ?? (dataset.has_exclusions ? "paths.exclude applies below it" : ""),
+    dataset.cause ?? (dataset.has_exclusions ? "exclusions apply below it" : ""),
   ]);
 }
 
