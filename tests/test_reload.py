@@ -361,6 +361,18 @@ def test_longer_retention_applies_and_a_shorter_one_needs_prune(cluster):
     assert list_process_ids(cluster, "receiver0") == old_ids
 
 
+def test_reload_of_the_former_file_undoes_a_saved_shorter_retention(create_cluster):
+    cluster = create_cluster({"retention": {"keep_monthly_seconds": 9e6}})
+    wait_until(lambda: read_manifest(cluster).retention)
+    cluster.update_settings({"retention": {"keep_monthly_seconds": 0}})
+    cluster.run("prune", "--save-retention", "--no-reclaim")
+    cluster.update_settings({"retention": {"keep_monthly_seconds": 9e6}})
+    warning = cluster.run("check").stdout
+    assert set(reload_nodes(cluster).values()) == {"unchanged"}
+    wait_until(lambda: read_manifest(cluster).retention.keep_monthly_seconds == 9e6, 15)
+    assert "keeps less" in warning and "keeps less" not in cluster.run("check").stdout
+
+
 def test_refusals_change_nothing_and_reveal_no_secret(create_cluster, tmp_path):
     def get_refusal(path):
         message = run_fidsync("reload", "-c", path, expected_exit_code=2).stderr

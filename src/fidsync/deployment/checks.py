@@ -146,6 +146,9 @@ def _check_services(config: Config, sites: list[Site], tls: TlsConfig) -> Iterat
             yield Finding("ok", "repository", f"{config.repository} is readable and writable")
             if message := describe_shorter_retention(newest.retention, config.retention):
                 yield Finding("warning", "retention", message)
+            if newest.retention and describe_shorter_retention(config.retention, newest.retention):
+                message = "the repository keeps less than [retention] demands"
+                yield Finding("warning", "retention", message, "run `fidsync reload`")
             if get_finalized_version(newest) < PROTOCOL_VERSIONS[-1]:
                 message = f"protocol version {PROTOCOL_VERSIONS[-1]} is not finalized"
                 remedy = "once all hosts have this release, run `fidsync finalize-upgrade`"

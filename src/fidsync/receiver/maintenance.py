@@ -7,6 +7,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from fidsync.background import ErrorReporter, start_loop
 from fidsync.config import NodeConfig, RetentionConfig, ScrubConfig
@@ -15,6 +16,7 @@ from fidsync.receiver.leadership import LeaderClient, MergeClient
 from fidsync.receiver.peers import Peers
 from fidsync.repository.maintenance.runner import run_maintenance, run_merges
 from fidsync.repository.repository import Repository
+from fidsync.repository.retention.policy import commit_longer_retention
 from fidsync.rpc.protocol import BackupSiteRequest
 
 _POLL_SECONDS = 1.0
@@ -25,6 +27,7 @@ class MaintenanceSettings(msgspec.Struct, frozen=True):
     receivers: list[NodeConfig]
     retention: RetentionConfig
     scrub: ScrubConfig
+    reload_count: int = 0  # Including those that changed nothing.
 
 
 class GetMaintenanceSettings(BackupSiteRequest[MaintenanceSettings]):
@@ -58,9 +61,15 @@ def maintain_repository(
 
     while True:
         if (current := _fetch_settings(peers)) and current != settings:
-            stop.set()
-            settings, stop = current, threading.Event()
-            tasks = start_tasks(current, stop)
+            if settings and current == replace(settings, reload_count=current.reload_count):
+                # `prune --save-retention` can have shortened the policy since the tasks began.
+                with contextlib.suppress(FidsyncError):  # The next poll repeats it.
+                    commit_longer_retention(repository, current.retention)
+                    settings = current
+            else:
+                stop.set()
+                settings, stop = current, threading.Event()
+                tasks = start_tasks(current, stop)
         if tasks.done():
             tasks.result()  # Its error ends this process, which its supervisor restarts.
         time.sleep(_POLL_SECONDS if settings else _START_POLL_SECONDS)

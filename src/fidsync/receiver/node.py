@@ -49,6 +49,7 @@ class Receiver:
         self._members = ReceiverMembers(self._peers, self._check_store)
         self._workers = workers
         self._config = config
+        self._reload_count = 0
         self._node = node
         self._maintenance_error: str | None = None
 
@@ -66,7 +67,7 @@ class Receiver:
             self._list_errors(), self.leadership.is_leader, telemetry.get_load()
         )
         handlers[GetMaintenanceSettings] = lambda _: MaintenanceSettings(
-            self._config.receivers, self._config.retention, self._config.scrub
+            self._config.receivers, self._config.retention, self._config.scrub, self._reload_count
         )
         handlers |= {**extra_handlers, **self.leadership.handlers, **self._members.handlers}
         if cache := self._requests.cache:
@@ -90,6 +91,7 @@ class Receiver:
     def apply_config(self, config: Config) -> None:
         self._peers.set_receivers(config.receivers)
         self._config = config
+        self._reload_count += 1
         self._workers.set_config(config)
 
     def _initialize_repository(self) -> bool:

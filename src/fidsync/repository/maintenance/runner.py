@@ -49,10 +49,9 @@ from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.policy import (
+    commit_longer_retention,
     describe_shorter_retention,
-    extend_retention,
     prune_points,
-    record_retention,
 )
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
@@ -228,9 +227,7 @@ class Maintenance:
         """Extend the policy only once, because `prune --save-retention` can shorten it later."""
         chain = self._repository.chain
         if not self._has_recorded_retention:
-            chain.commit(
-                lambda base: record_retention(base, extend_retention(base.retention, configured))
-            )
+            commit_longer_retention(self._repository, configured)
             self._has_recorded_retention = True
         return chain.read_newest().retention or configured
 

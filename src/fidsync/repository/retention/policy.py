@@ -78,6 +78,12 @@ def record_retention(manifest: Manifest, retention: RetentionConfig) -> Manifest
     return replace(manifest, retention=retention)
 
 
+def commit_longer_retention(repository: Repository, configured: RetentionConfig) -> None:
+    repository.chain.commit(
+        lambda base: record_retention(base, extend_retention(base.retention, configured))
+    )
+
+
 def describe_shorter_retention(
     recorded: RetentionConfig | None, configured: RetentionConfig
 ) -> str | None:
