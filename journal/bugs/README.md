@@ -8,6 +8,7 @@ Each entry gives a bug, its cause and its fix.
 - [`--accept-rollback` on an idle source never ended](acceptance-on-an-idle-source.md)
 - [An accepted rollback was forgotten while its server was down](accepted-rollback-of-a-stopped-server.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
+- [A receiver with another bucket was not reported](another-bucket-was-not-reported.md)
 - [Appends hid a gradual overwrite](appends-during-mass-change.md)
 - [The state was ok while the packs were archived](archived-objects-were-ok.md)
 - [`mount --all` served the attributes and symlinks of a directory that had become private](attributes-in-mount.md)
@@ -37,6 +38,7 @@ Each entry gives a bug, its cause and its fix.
 - [Two clusters that started together could choose the same port](concurrent-port-choice.md)
 - [Two prunings removed each other's last version](concurrent-prunings.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
+- [`FIDSYNC_CONFIG` interfered with `--repository`](configuration-variable-and-repository-option.md)
 - [A lost manifest counted as confirmed](confirmation-of-a-lost-manifest.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
 - [A copy of a rolled-back repository undid a key rotation](copy-after-key-rollback.md)
@@ -53,6 +55,7 @@ Each entry gives a bug, its cause and its fix.
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
+- [The report of a path omitted excluded files and damage](dataset-report-omitted-exclusions-and-damage.md)
 - [A failed thread start ended a node's work for good](dead-loops.md)
 - [A deep tree that left `paths.exclude` delayed every point](deep-tree-delayed-points.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
@@ -89,6 +92,7 @@ Each entry gives a bug, its cause and its fix.
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [The estimate of an initial sync included excluded data](estimate-ignores-exclusions.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
+- [Exchanged servers of the simulator gave a complete point with wrong data](exchanged-simulator-servers.md)
 - [The exclusion of a directory got no hold](excluded-directory-got-no-hold.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
 - [`restore` called an intact symlink empty](excluded-symlink.md)
@@ -256,6 +260,8 @@ Each entry gives a bug, its cause and its fix.
 - [A reduce task's memory grew with the backlog](reduce-task-memory.md)
 - [A failback that was refused for its locked index ended the running pass](refused-failback-ended-a-pass.md)
 - [A released automatic hold returned](released-hold-returned.md)
+- [A reload ended `point_stale` during a storage outage](reload-ended-the-alert-of-an-outage.md)
+- [A reload left a shorter retention in force](reload-left-a-shorter-retention.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A subtree that left an unreadable directory was empty in complete points](rename-out-of-an-unreadable-directory.md)
@@ -351,6 +357,7 @@ Each entry gives a bug, its cause and its fix.
 - [Further automatic holds were in no alert](unreported-automatic-holds.md)
 - [`check` was silent about cached writes and hidden labels](unreported-lustre-client-settings.md)
 - [The first overwrites could precede the held point](unsampled-first-overwrites.md)
+- [A host list with two ranges was not sorted](unsorted-host-lists.md)
 - [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
 - [An unverified copy was dropped, or restored with exit code 0](unverified-copy.md)
 - [`verify` passed after the newest manifests were deleted](verify-after-deleted-manifest.md)
