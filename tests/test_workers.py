@@ -146,6 +146,10 @@ def test_node_raises_its_descriptor_limit(create_cluster):
                 process.kill()
 
 
+def list_alert_names(cluster):
+    return {alert["name"] for alert in cluster.get_status()["alerts"]}
+
+
 def test_status_reports_a_stopped_worker_while_replication_continues(create_cluster):
     def count_reporting_nodes():
         return sum("no heartbeat" in str(get_node_status(cluster, name).errors) for name in names)
@@ -157,6 +161,7 @@ def test_status_reports_a_stopped_worker_while_replication_continues(create_clus
         worker.suspend()
     replicate_file(cluster, 2 << 20)
     wait_until(lambda: count_reporting_nodes() == 2)
+    assert list_alert_names(cluster) == {"node_error"}
     for worker in workers:
         worker.resume()
     wait_until(lambda: count_reporting_nodes() == 0)

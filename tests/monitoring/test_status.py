@@ -62,6 +62,8 @@ WALK = WalkProgress(
 )
 SENDER = NodeStatus(name="sender0", role="sender", is_coordinator=True)
 RECEIVER = NodeStatus(name="receiver0", role="receiver")
+SILENCE_ERROR = "worker process 1 has sent no heartbeat for 4 s"
+EXIT_ERROR = "worker process 1 is restarting: the worker process ended with exit code -9"
 DEAD_SENDER = NodeStatus(name="sender1", role="sender", is_reachable=False, errors=["refused"])
 PAUSED_SOURCE = SourceObservation(PUBLICATION, Controls(is_paused=True))
 
@@ -99,6 +101,13 @@ def build_status(**changes):
         ({"nodes": [SENDER, replace(RECEIVER, errors=["disk full"])]}, "ok", "node_error"),
         ({"nodes": [DEAD_SENDER, RECEIVER]}, "lagging", "replication_stopped node_unreachable"),
         ({"nodes": [replace(SENDER, errors=["EIO"]), RECEIVER]}, "lagging", "replication_stopped"),
+        ({"nodes": [replace(SENDER, errors=[SILENCE_ERROR]), RECEIVER]}, "ok", "node_error"),
+        ({"nodes": [replace(SENDER, errors=[EXIT_ERROR]), RECEIVER]}, "ok", "node_error"),
+        (
+            {"nodes": [replace(SENDER, errors=["EIO", EXIT_ERROR]), RECEIVER]},
+            "lagging",
+            "replication_stopped node_error",
+        ),
         ({"backup": replace(BACKUP, point_age_seconds=301)}, "lagging", "point_stale"),
         ({"backup": replace(BACKUP, is_promoted=True)}, "promoted", "replication_stopped"),
         ({"backup": replace(BACKUP, excluded_file_count=1)}, "ok", "files_excluded"),

@@ -11,8 +11,16 @@ from fidsync.hosts import fold_hosts
 from fidsync.monitoring.backup import BackupStatus
 from fidsync.monitoring.capacity import estimate_seconds_left
 from fidsync.monitoring.mirrors import check_mirrors
-from fidsync.monitoring.model import Alert, AlertName, ShardStatus, format_duration, format_owner
+from fidsync.monitoring.model import (
+    Alert,
+    AlertName,
+    NodeStatus,
+    ShardStatus,
+    format_duration,
+    format_owner,
+)
 from fidsync.monitoring.observer import Observation, SourceObservation
+from fidsync.rpc.workers import WORKER_ERROR_PREFIX
 from fidsync.text import escape_text
 
 _CAP_WARNING_FRACTION = 0.5
@@ -105,8 +113,12 @@ def _list_stop_causes(observation: Observation) -> Iterator[str]:
         if isinstance(shard, FidsyncError):
             yield f"shard {index}: {shard}"
     for node in observation.nodes:
-        if node.is_coordinator:
-            yield from (f"{node.name}: {error}" for error in node.errors)
+        yield from (f"{node.name}: {error}" for error in node.errors if _is_stop_cause(node, error))
+
+
+def _is_stop_cause(node: NodeStatus, error: str) -> bool:
+    """The other workers or the main process take the tasks of a worker that has failed."""
+    return node.is_coordinator and not error.startswith(WORKER_ERROR_PREFIX)
 
 
 def _describe_promotion(backup: BackupStatus, source: SourceObservation | None) -> str:
@@ -268,6 +280,8 @@ def _check_certificates(observation: Observation) -> Iterator[Alert]:
 def _check_nodes(observation: Observation) -> Iterator[Alert]:
     for node in observation.nodes:
         name = AlertName.NODE_ERROR if node.is_reachable else AlertName.NODE_UNREACHABLE
-        for error in [] if node.is_coordinator else node.errors:
+        for error in node.errors:
+            if _is_stop_cause(node, error):
+                continue
             is_damage = error.startswith(UnrestorableError.PREFIX)
             yield Alert(AlertName.POINT_DAMAGED if is_damage else name, f"{node.name}: {error}")

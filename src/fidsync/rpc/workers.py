@@ -26,6 +26,8 @@ from fidsync.rpc.server import Server
 ReportT = TypeVar("ReportT")
 StateT = TypeVar("StateT")
 
+WORKER_ERROR_PREFIX = "worker process "  # A status recognizes the error of one worker by its text.
+
 _MAX_DEFAULT_WORKER_COUNT = 8  # They saturate a link of 25 Gb/s, and each needs memory.
 _HEARTBEATS_PER_TOTALS = 4  # The totals have a row for each source server.
 # A worker that holds the GIL in one long call of a library is busy, not hung.
@@ -125,7 +127,8 @@ class WorkerGroup(Generic[ReportT, StateT]):
             pipe.send((get_state(index), None if config is old_config else config))
 
         def record_exit(index: int, message: str) -> None:
-            self._report_times[index], self._exit_errors[index] = -math.inf, message
+            error = f"{WORKER_ERROR_PREFIX}{index} is restarting: {message}"
+            self._report_times[index], self._exit_errors[index] = -math.inf, error
             self._sent_configs[index] = None  # Its successor starts with the node's first one.
             telemetry.retire_worker_totals(index)
 
@@ -154,7 +157,7 @@ class WorkerGroup(Generic[ReportT, StateT]):
     def list_errors(self) -> list[str]:
         min_time = time.monotonic() - _MAX_SILENCE_SECONDS
         return list(self._exit_errors.copy().values()) + [
-            f"worker process {index} has sent no heartbeat for {_MAX_SILENCE_SECONDS:g} s"
+            f"{WORKER_ERROR_PREFIX}{index} has sent no heartbeat for {_MAX_SILENCE_SECONDS:g} s"
             for index, report_time in enumerate(self._report_times)
             if -math.inf < report_time <= min_time
         ]
