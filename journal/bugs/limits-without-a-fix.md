@@ -38,9 +38,11 @@ which then skips that batch of directories.
 Those two could be adapted, with the listings of a failback. It was left because the mock cannot show what else Lustre refuses: a foreign directory can act as a symlink, and can need
 `llapi_unlink_foreign` for its removal. Any user can create one, and could then make a restore fail.
 
-## Without a new attempt
+## Attempts in other entries
 
-| Limit | Proposed fix | Why not |
+| Limit | Attempt | Why it was left |
 |---|---|---|
-| `EXDEV` for a long path in a writable mount | Raise `redirect_max` | It is [a setting of the whole host](overlay-limits.md). |
-| A revocation keeps the master key | Numbered key slots | [The earlier attempt](master-key-rotation.md) could lose the repository. |
+| `EXDEV` for a long path in a writable mount | [Short aliases](overlay-limits.md) | They work only in the upper layer. `redirect_max` is a setting of the whole host. |
+| Labels that a client cannot read | [No attribute cache](lustre-security-labels.md) | Such files would not be replicated at all. |
+| The lease of `verify` overwrites one key | [Rotated renewals](overwritten-keys.md) | A host of an earlier release removes a live member. |
+| A revocation keeps the master key | [Rewriting the slot](master-key-rotation.md) | It could lose the repository. Numbered key slots, which would prevent that, have not been tried. |

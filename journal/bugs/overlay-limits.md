@@ -17,6 +17,20 @@ default, and the function reads no setting of the mount. So no fix is possible w
 the parameter, and a larger value was not tested. Without redirects, `ovl_can_move` refuses every directory of the point.
 `mv` falls back to a copy.
 
+**An attempt with short aliases.** The kernel's path ends at the first ancestor that has an absolute redirect, so the mount could give each deep directory a short second name.
+`experiments/overlay_redirects.py` tries that on plain directories, with a parent whose name has 200 bytes, on Linux 7.3:
+
+| Redirect of the parent to `/a` | Name of the renamed directory | Result |
+|---|---|---|
+| None | 10 bytes | Renamed |
+| None | 100 bytes | `EXDEV` |
+| In a lower layer | 100 bytes | `EXDEV` |
+| In the upper layer | 100 bytes | Renamed |
+| In the upper layer | 255 bytes | `EXDEV` |
+
+Only a lower layer can be served on demand. The upper one would need every deep directory before the mount, which takes a scan of the point. A failback would take those redirects for
+renames, and the longest names would still fail. So it was rejected.
+
 **Later.** The mount moved to the low-level interface, which [fixed the hard links](../decisions/mount.md#overlay).
 
 **Tests.** `tests/recovery/test_mount_links.py`, and the expected failure in `tests/known_issues/test_mount.py`.

@@ -26,6 +26,14 @@ A first version gave each token a new random key. The test that interrupts a cop
 | The first key of a counter | It passes 256 writes after 33,000 increments: 46 hours of one compaction, or 92 hours of copies. |
 | The first pin of `copy` | Each copy writes and deletes it. |
 
+## An attempt on the lease of `verify`
+
+`experiments/rotated_renewals.patch` keeps the member's record as the fence, and writes the renewals to a key that is named after the count in that record. For the 86,400 renewals of one day, the record
+had 337 writes instead of 86,400, and no other key more than 256. A read of a member took two requests instead of one. The five tests of `tests/recovery/test_hosts.py` passed; no fault trial was run.
+
+It was rejected because a host without the patch sees no renewal for 256 s. On one mailbox in memory, such a host removed a live member after 14 s. A shared restore has the same lease, and would repeat the
+tasks of a host that is still writing. A mailbox has no protocol version, so the change first needs one. `--checkpoint FILE` keeps the lease out of the bucket.
+
 ## Test
 
 `tests/repository/test_key_rotation.py`

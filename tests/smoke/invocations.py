@@ -17,6 +17,7 @@ EXEMPT_SCRIPTS = {
     "benchmarks/hung_node.py",  # node_faults.py starts it.
     "experiments/lustre_barrier.py",  # These two require a Lustre server.
     "experiments/ost_access_log.py",
+    "experiments/overlay_redirects.py",  # It mounts an overlay, which requires root.
 }
 
 # The slowest start first.
