@@ -1,10 +1,14 @@
 """Open bugs of `restore` and `mirror`."""
 
+import errno
 import json
+import os
 import time
+from unittest import mock
 
 import pytest
 
+from fidsync.recovery.destination.index import DestinationError
 from tests.faults.simulation.run import patch_for_new_threads
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.recovery.test_selection import read_files
@@ -44,3 +48,29 @@ def test_deleted_since_omits_an_earlier_deletion(model, run_command, output, is_
     assert ("were pruned" in result.stderr) == is_pruned
     with check_promise():
         assert read_files(output) == {"later": "2"}
+
+
+@parametrize_trigger("lacks_xattrs", "without `user.` attributes, the mode 1700 is the only marker")
+def test_destination_below_mode_1700_is_accepted(
+    model, run_command, tmp_path, monkeypatch, lacks_xattrs
+):
+    model.publish()
+    (parent := tmp_path / "private").mkdir()
+    parent.chmod(0o1700)
+    if lacks_xattrs:
+        monkeypatch.setattr(os, "getxattr", mock.Mock(side_effect=OSError(errno.ENOTSUP, "")))
+    with check_promise(DestinationError, "interrupted restore"):
+        run_command("restore", "--workers=1", parent / "output")
+    assert read_files(parent / "output") == {"projects/ocean/a.nc": "result"}
+
+
+@parametrize_trigger("is_less_private", "a merge adds nothing to a directory with more access")
+def test_merge_restores_a_file_after_a_chmod(model, run_command, output, is_less_private):
+    model["projects/ocean"].mode &= ~0o077
+    model.publish()
+    run_command("restore", output)
+    (path := output / "projects/ocean/a.nc").unlink()
+    path.parent.chmod(0o710 if is_less_private else 0o700)
+    run_command("restore", "--skip-existing", output, expected_exit_code=3 * is_less_private)
+    with check_promise():
+        assert path.exists()
