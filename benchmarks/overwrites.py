@@ -19,9 +19,12 @@ from benchmarks.testbed import (
     TIMEOUT_SECONDS,
     call_periodically,
     create_testbed,
+    print_summary,
     sum_cpu_seconds,
+    summarize_ages,
 )
 from fidsync.cluster.topology import ClusterOptions
+from fidsync.config import RetentionConfig
 from fidsync.control.client import request_sync
 from fidsync.sim.client import SimulatorClient
 from fidsync.sim.load.generator import prepare_load
@@ -207,52 +210,78 @@ def measure_windows(
 def measure_mix(
     duration: float = 7200,
     phases: int = 12,
-    rate: float = 50,
-    max_disk_gb: float = 5.5,
+    rate: float = 40,
+    keep_all_seconds: float = RetentionConfig().keep_all_seconds,
+    max_disk_gb: Annotated[float, typer.Option(help="Above it, the run verifies and fails.")] = 8,
     directory: Directory = None,
 ):
-    """Run the overwrites profile, and print the age, CPU and memory of each phase."""
-    settings = WorkloadSettings(profile=Profile.OVERWRITES, job_count=1)
-    with create_testbed(directory, OPTIONS) as testbed:
+    """Run the overwrites profile. Compare the age, CPU and memory of its last and first phase."""
+    settings, results = WorkloadSettings(profile=Profile.OVERWRITES, job_count=1), []
+    with print_summary() as summary, create_testbed(directory, OPTIONS) as testbed:
+        testbed.update_settings({"retention": {"keep_all_seconds": keep_all_seconds}})
         prepare_load(testbed.config, settings, rate)
         testbed.start_replicator()
         testbed.wait_for_point(time.time())
         nodes = [psutil.Process(node.get_pid()) for node in testbed.select_nodes(*REPLICATOR_ROLES)]
         start_bytes = np.array([measure_stored_bytes(testbed), testbed.count_link_bytes()])
-        with testbed.generate_load(settings, rate):
+        with testbed.generate_load(settings, rate) as load:
             for index in range(phases):
-                print(
-                    f"phase {index + 1}:", measure_phase(testbed, nodes, duration / phases), end=""
-                )
+                print(f"phase {index + 1}: ", end="")
+                results.append(measure_phase(testbed, load, nodes, duration / phases))
                 stored, link = measure_stored_bytes(testbed), testbed.count_link_bytes()
                 stored, link = ([stored, link] - start_bytes) / 1e6
-                point_count = len(testbed.repository.list_points())
-                print(f"; {point_count} points; stored {stored:.0f} MB, link {link:.0f} MB")
+                points = testbed.repository.list_points()
+                print(f"; {len(points)} points; stored {stored:.0f} MB, link {link:.0f} MB")
                 space = testbed.measure_space()
                 if space["source_GB"] + space["repository_GB"] > max_disk_gb:
                     print(f"stopping early: {space} exceeds --max-disk-gb {max_disk_gb}")
                     break
-        for node in testbed.select_nodes("receiver"):
-            assert not testbed.read_events(node, "maintenance failed")
+        first, last = results[0], results[-1]
+        summary |= {
+            "first": first,
+            "last": last,
+            "ratio": {name: last[name] / first[name] for name in first if first[name]},
+            "pruned_point_count": points[-1].point_id - points[0].point_id + 1 - len(points),
+        }
         testbed.verify_backup()
+        summary["verified"] = True
+        for node in testbed.select_nodes("receiver"):
+            failures = testbed.read_events(node, "activity failed")
+            assert not failures, failures[0]
+        assert len(results) == phases, f"only {len(results)} of {phases} phases ran"
 
 
-def measure_phase(testbed, nodes, seconds):
+def measure_phase(testbed, load, nodes, seconds):
+    """Print the figures of each of `nodes`, and return their totals."""
     sizes, start_cpu_seconds = [], np.array(list(map(sum_cpu_seconds, nodes)))
+    start_change_count = load.get_change_count()
 
     def sample_memory():
-        trees = ([node, *node.children()] for node in nodes)
-        sizes.append([sum(process.memory_info().rss for process in tree) >> 20 for tree in trees])
+        sizes.append([sum_resident_bytes(node) >> 20 for node in nodes])
 
     with testbed.sample_point_ages() as ages, call_periodically(sample_memory, 1):
         time.sleep(seconds)
+    if load.is_finished():
+        raise RuntimeError(f"the load ended early: {load.wait_for_report()}")
     cores = (list(map(sum_cpu_seconds, nodes)) - start_cpu_seconds) / seconds
-    return (
-        f"age p50 {np.median(ages):.2f} s, p99 {np.percentile(ages, 99):.2f} s, "
-        f"max {max(ages):.2f} s; cores {cores.sum():.3f} {cores.round(3).tolist()}; "
-        f"mean MiB {np.sum(sizes, axis=1).mean():.0f} {np.mean(sizes, axis=0).round().tolist()}, "
-        f"peak {np.sum(sizes, axis=1).max()}"
-    )
+    figures = summarize_ages(ages) | {
+        "cores": cores.sum(),
+        "mean_MiB": np.sum(sizes, axis=1).mean(),
+        "peak_MiB": np.sum(sizes, axis=1).max().item(),
+        "changes_per_s": (load.get_change_count() - start_change_count) / seconds,
+    }
+    print(*(f"{name} {value:.2f}" for name, value in figures.items()), sep=", ", end="; by node: ")
+    print("cores", cores.round(3).tolist(), "MiB", np.mean(sizes, axis=0).round().tolist(), end="")
+    return figures
+
+
+def sum_resident_bytes(process):
+    """Include the descendants of `process`, any of which can exit meanwhile."""
+    size = 0
+    with contextlib.suppress(psutil.NoSuchProcess):
+        size += process.memory_info().rss
+        size += sum(map(sum_resident_bytes, process.children()))
+    return size
 
 
 if __name__ == "__main__":

@@ -152,7 +152,7 @@ def run_benchmark(
             f"{totals.repacked_bytes / 1e6:,.0f} MB repacked"
         )
         for node in testbed.select_nodes("receiver"):
-            assert not testbed.read_events(node, "maintenance failed")
+            assert not testbed.read_events(node, "activity failed")
         testbed.verify_backup()
 
 
