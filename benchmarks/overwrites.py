@@ -230,8 +230,8 @@ def measure_mix(
                 results.append(measure_phase(testbed, load, nodes, duration / phases))
                 stored, link = measure_stored_bytes(testbed), testbed.count_link_bytes()
                 stored, link = ([stored, link] - start_bytes) / 1e6
-                points = testbed.repository.list_points()
-                print(f"; {len(points)} points; stored {stored:.0f} MB, link {link:.0f} MB")
+                point_count = len(testbed.repository.list_points())
+                print(f"; {point_count} points; stored {stored:.0f} MB, link {link:.0f} MB")
                 space = testbed.measure_space()
                 if space["source_GB"] + space["repository_GB"] > max_disk_gb:
                     print(f"stopping early: {space} exceeds --max-disk-gb {max_disk_gb}")
@@ -241,7 +241,7 @@ def measure_mix(
             "first": first,
             "last": last,
             "ratio": {name: last[name] / first[name] for name in first if first[name]},
-            "pruned_point_count": points[-1].point_id - points[0].point_id + 1 - len(points),
+            "has_pruned": testbed.repository.read_manifest().prune_point_id > 0,
         }
         testbed.verify_backup()
         summary["verified"] = True
