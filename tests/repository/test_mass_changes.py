@@ -15,7 +15,7 @@ from fidsync.cli import hold
 from fidsync.errors import ConfigurationError
 from fidsync.repository.format.manifest import WindowStats, get_manifest_key
 from fidsync.repository.format.mass_change import MassChange
-from fidsync.repository.format.tables import ENTRIES, INODES, PARENTS, PENDING
+from fidsync.repository.format.tables import CHUNKS, ENTRIES, INODES, PARENTS, PENDING
 from fidsync.repository.maintenance import runner
 from fidsync.repository.mass_changes import subtree, survivors
 from fidsync.repository.mass_changes.changes import FID_HASH
@@ -72,6 +72,11 @@ class Tree:
 
     def patch_file(self, file):
         self._write_file(file, b"header" + file.data[6:], NOW_NS)
+
+    def write_patch(self, file, offset, length):
+        self._window.set_chunk(file.fid, offset, self.random.randbytes(length))
+        self._window.rows[CHUNKS][file.fid, offset]["is_patch"] = True
+        self._write_inode(file, NOW_NS)
 
     def defer_overwrite(self, file):
         self._write_inode(file, NOW_NS)
@@ -459,6 +464,23 @@ def test_overwrite_of_most_bytes_after_a_header_is_a_mass_change(repository, sta
     clean_id = tree.publish(lambda tree, file: write_range(tree, file, 0, 16384), files)
     tree.publish(write_range, files)
     assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id] * is_held
+
+
+@pytest.mark.parametrize(("length", "is_held"), [(4, False), (20, False), (24, True)])
+def test_base_is_read_only_if_patches_cover_most_bytes(repository, monkeypatch, length, is_held):
+    read_point_ids, read_chunks = set(), View.read_chunks
+
+    def record_read(view, ranges):
+        read_point_ids.add(view.point_id)
+        return read_chunks(view, ranges)
+
+    monkeypatch.setattr(View, "read_chunks", record_read)
+    tree = Tree(repository, other_entry_count=0)
+    files = tree.create_files(b"/data", 400)  # Of 40 bytes.
+    clean_id = tree.publish()
+    point_id = tree.publish(lambda tree, file: tree.write_patch(file, 0, length), files)
+    assert [item.clean_point_id for item in tree.apply_retention()] == [clean_id] * is_held
+    assert read_point_ids == ({clean_id, point_id} if is_held else {point_id})
 
 
 def test_old_isolated_loss_does_not_move_the_held_point(repository):

@@ -154,18 +154,32 @@ def _compare_blocks(
     """Return whether most bytes at `offset` differ, for each of the sorted `files`."""
     length = (pl.col("size") - offset).clip(0, _BLOCK_BYTES)
     ranges = files.select("fid", offset=offset, length=length).cast(RANGE_SCHEMA)
-    differs = _read_blocks(store, base, ranges) != _read_blocks(store, view, ranges)
     # A mass overwrite usually exceeds the link, so its data is still pending.
-    pending = clip_ranges(merge_ranges(view.read_rows(PENDING, to_bitmap(ranges["fid"]))), ranges)
-    for index, start, count in pending.select("range_index", "offset", "length").iter_rows():
-        differs[index, start - ranges["offset"][index] :][:count] = True
-    return np.asarray(2 * differs.sum(axis=1) > ranges["length"].to_numpy())
+    differs = _match_bytes(merge_ranges(view.read_rows(PENDING, to_bitmap(ranges["fid"]))), ranges)
+    rows, lengths = view.read_chunks(ranges), ranges["length"].to_numpy()
+    # The older rows are also those of `base`, whose lookup would read the history of their blocks.
+    is_unchanged = _match_bytes(rows.filter(pl.col("point_id") <= base.point_id), ranges) & ~differs
+    if (needs_data := 2 * is_unchanged.sum(axis=1) < lengths).any():
+        ranges = ranges.filter(needs_data)
+        rows = rows.join(ranges, on="fid", how="semi")
+        base_blocks = _read_blocks(store, base.read_chunks(ranges), ranges)
+        differs[needs_data] |= base_blocks != _read_blocks(store, rows, ranges)
+    return np.asarray(2 * differs.sum(axis=1) > lengths)
 
 
-def _read_blocks(store: Store, view: View, ranges: pl.DataFrame) -> NDArray[np.uint8]:
-    """Return one row of bytes for each of the sorted `ranges`. Damaged data reads as zeros."""
+def _match_bytes(rows: pl.DataFrame, ranges: pl.DataFrame) -> NDArray[np.bool_]:
+    """Return for each byte of each of the sorted `ranges` whether one of `rows` covers it."""
+    is_covered, starts = np.zeros((len(ranges), _BLOCK_BYTES), np.bool_), ranges["offset"].to_list()
+    for index, offset, length in clip_ranges(rows, ranges)[
+        "range_index", "offset", "length"
+    ].rows():
+        is_covered[index, offset - starts[index] :][:length] = True
+    return is_covered
+
+
+def _read_blocks(store: Store, rows: pl.DataFrame, ranges: pl.DataFrame) -> NDArray[np.uint8]:
+    """Return the bytes of `rows` in each of the sorted `ranges`. Damaged data reads as zeros."""
     blocks = np.zeros((len(ranges), _BLOCK_BYTES), np.uint8)
-    rows = view.read_chunks(ranges)
     indexes = ranges["fid"].search_sorted(rows["fid"])
     chunks = read_intact_chunks(store, rows)
     for index, offset, data in zip(indexes, rows["offset"], chunks, strict=True):
