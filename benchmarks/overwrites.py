@@ -244,6 +244,7 @@ def measure_mix(
             "has_pruned": testbed.repository.read_manifest().prune_point_id > 0,
         }
         testbed.verify_backup()
+        testbed.run("verify")  # The data of all retained points.
         summary["verified"] = True
         for node in testbed.select_nodes("receiver"):
             failures = testbed.read_events(node, "activity failed")
