@@ -14,3 +14,8 @@ def retain_freed_buffers() -> None:
     set_option(_M_ARENA_MAX, 1)
     set_option(_M_MMAP_THRESHOLD, 32 << 20)
     set_option(_M_TRIM_THRESHOLD, 256 << 20)
+
+
+def release_freed_buffers() -> None:
+    """Return the free pages of all arenas. glibc otherwise keeps the peak of each."""
+    ctypes.CDLL(None).malloc_trim(0)

@@ -11,7 +11,7 @@ from fidsync.cli.options import ConfigOption, NameOption
 from fidsync.config import Config, NodeConfig, load_config
 from fidsync.control.running_config import RunningConfig
 from fidsync.errors import FidsyncError
-from fidsync.memory import retain_freed_buffers
+from fidsync.memory import release_freed_buffers, retain_freed_buffers
 from fidsync.monitoring.backup import BackupObserver
 from fidsync.monitoring.logs import configure_logging
 from fidsync.monitoring.service import start_monitoring
@@ -31,6 +31,7 @@ from fidsync.rpc.workers import WorkerChannel, WorkerGroup, count_workers
 _WORKERS_PER_MERGE_PROCESS = 4
 _SLOT_CHECK_INTERVAL_SECONDS = 5.0
 _MAX_SLOT_CHECK_INTERVAL_SECONDS = 60.0
+_MEMORY_RELEASE_INTERVAL_SECONDS = 10.0  # Between merges, most of their buffers are free.
 
 
 def run_command(config_path: ConfigOption, name: NameOption) -> None:
@@ -100,6 +101,7 @@ def _start_background_process(config: Config, node: NodeConfig) -> tuple[Reposit
     configure_logging(node.name)
     retain_freed_buffers()
     pa.set_memory_pool(pa.system_memory_pool())  # The default keeps free pages for each thread.
+    start_loop("memory release", release_freed_buffers, _MEMORY_RELEASE_INTERVAL_SECONDS)
     peers = Peers(config, node)
     backoff = Backoff(1.0)
     start_member_polling(config, node, peers)
