@@ -212,6 +212,32 @@ def test_sparse_tombstones_are_reclaimed_in_bounded_merges(repository, small_lim
     history.check_points()
 
 
+def test_rotation_reaches_every_run_although_all_become_due_again(repository):
+    window = Window(repository)
+    window.set_inode(1, 0)
+    window.publish()
+    [template] = list_runs(repository)
+    runs = [
+        replace(
+            template,
+            epoch=epoch,
+            object_key=f"{epoch}.{fid}",
+            first_row_key=(fid,),
+            last_row_key=(fid,),
+            fid_set=None,
+            row_count=levels.RUN_ROWS,
+            level=3,
+            clock_ns=0,
+        )
+        for epoch in (1, 2)
+        for fid in range(3)
+    ]
+    for clock_ns in range(1, len(runs) + 1):  # Points are pruned during each merge.
+        merge = levels.choose_merge(runs, set(), levels.ReclaimGoal(clock_ns, 1, set(), None))
+        runs = [replace(run, clock_ns=clock_ns) if run in merge.inputs else run for run in runs]
+    assert all(run.clock_ns for run in runs)
+
+
 def test_outputs_are_split_at_the_bounds_of_owned_ranges():
     fids = [(index << 27) + (offset << 10) + 5 for index in range(3, 9) for offset in range(100)]
     groups = [
@@ -338,6 +364,35 @@ def test_unmatched_delete_is_reported_until_a_full_comparison(repository, name, 
     with pytest.raises(CorruptDataError, match="1 deleted directory entries"):
         tasks.check_integrity()
     Window(repository, starts_full_walk=True).publish()
+    tasks.check_integrity()
+
+
+@pytest.mark.parametrize("is_merged_alone", [False, True])
+def test_delete_is_not_unmatched_after_a_later_entry_has_replaced_its_entry(
+    repository, monkeypatch, is_merged_alone
+):
+    """The dense runs are in one level, and the sparse run of the tombstone between them is not."""
+    monkeypatch.setattr(levels, "RUN_ROWS", 16)
+    monkeypatch.setattr(levels, "LEVEL_RATIO", 2)
+    tasks, state = create_maintenance(repository), None
+    for new_fid, other_count in ((2, 15), (None, 0), (3, 15)):
+        window = Window(repository, state)
+        window.set_entry(1, b"file", new_fid)
+        for index in range(other_count):
+            window.set_entry(1, b"%d.%d" % (index, new_fid), 4)
+        window.publish()
+        state = window.state
+        if new_fid is None:
+            [run] = [run for run in list_runs(repository) if run.level == 0]
+            execute_job(claim_runs(repository, [run]))
+        prune_points(repository, KEEP_NOTHING)
+        while tasks.compact_once(levels.MergeScope.OVERLAPS):
+            pass
+    [tombstone_run] = [run for run in list_runs(repository) if run.level == 1]
+    assert sum(run.row_count for run in list_runs(repository)) == 2 * 15 + 2
+    inputs = [tombstone_run] if is_merged_alone else list_runs(repository)
+    execute_job(claim_runs(repository, inputs))
+    tasks.reclaim_space()
     tasks.check_integrity()
 
 

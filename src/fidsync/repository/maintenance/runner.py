@@ -45,14 +45,14 @@ from fidsync.repository.maintenance.ledger import LedgerInvalidError
 from fidsync.repository.maintenance.levels import FIRST_SORTED_LEVEL, MergeScope
 from fidsync.repository.maintenance.parent_index import extend_parent_index
 from fidsync.repository.maintenance.repack import Repacker, RepackGoal
+from fidsync.repository.maintenance.reports import report_damage
 from fidsync.repository.maintenance.scrub import Scrub
 from fidsync.repository.mass_changes.detector import detect_mass_changes, protect_examined_points
 from fidsync.repository.repository import Repository
 from fidsync.repository.retention.policy import (
+    commit_longer_retention,
     describe_shorter_retention,
-    extend_retention,
     prune_points,
-    record_retention,
 )
 from fidsync.repository.store.base import ObjectMissingError, StoreError
 from fidsync.repository.store.redundancy import LOSS_ERRORS
@@ -228,9 +228,7 @@ class Maintenance:
         """Extend the policy only once, because `prune --save-retention` can shorten it later."""
         chain = self._repository.chain
         if not self._has_recorded_retention:
-            chain.commit(
-                lambda base: record_retention(base, extend_retention(base.retention, configured))
-            )
+            commit_longer_retention(self._repository, configured)
             self._has_recorded_retention = True
         return chain.read_newest().retention or configured
 
@@ -396,8 +394,14 @@ def run_merges(
     """Run only the merges that make lookups cheaper, until `stop` is set. For further processes."""
     maintenance, errors = Maintenance(repository, None, stop, committer), ErrorSet(report_error)
 
+    def merge_once() -> bool:
+        try:
+            return maintenance.compact_once(MergeScope.OVERLAPS)
+        finally:
+            report_damage(repository)  # This process has no scrub that would take its failed keys.
+
     def merge_runs(name: str) -> None:
-        while not stop.is_set() and maintenance.compact_once(MergeScope.OVERLAPS):
+        while not stop.is_set() and merge_once():
             errors.set_error(name, None)
         errors.set_error(name, None)
 
