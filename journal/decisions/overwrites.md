@@ -73,6 +73,8 @@ if another run has rows of the same points.
 
 ## What remains
 
+[Later measurements](../measurements/overwrites-after-tiering.md) have the limits of the missed aims.
+
 - A 4-byte overwrite costs about 50 bytes on the link and 120 in the repository, because its row is
   stored in two copies of a row group and of a lookup block. The aim of 2 is missed for those.
 - Scans, and lookups of old points, read a file's whole history. A merge holds the history of one block in memory.
