@@ -49,7 +49,9 @@ In a run of 10 minutes at up to 300/s, the median after the first minute was 1.3
 | 10,000, the same | 1, and 2 to 4 | 2.3, and 1.3 to 1.8 | 3.4 to 5.0 | 1.1 to 1.4; 0.8; 0.2 |
 | | 10 | 1.9 | 19 | 1.4; 1.4; 0.4 |
 | | 100 | 3.1 | 18 | 1.5; 2.2; 0.5 |
-@WIN@
+| 10,000, at 8 offsets, which the simulator reports exactly (`benchmarks.overwrites windows`) | 1; 10; 100 | 2.3; 1.9; 2.0 | 2.9 in each | |
+
+With exact reports, the medians of each ten windows were 1.6 s at first and 1.9 at last, and between 1.2 and 2.2 with the machine's load.
 
 **With 64 offsets, the aim of 1.3 is missed**: 1.6 at the tenth window, where it had been 1.9 to 2.2, and 1.4 at the hundredth, or 1.9 against the warm windows 2 to 4.
 The simulator merges a write with the small extents before it, and reports 7 times the written bytes. Its servers and the senders alone then take 6.1 s of CPU time, against 4.8 for the whole first window.
@@ -73,6 +75,6 @@ Resolving only the requested bytes would save about 0.3 s of a window in one pro
 - The detector read each sampled block at an old point, and thus its history. It now skips a block whose present rows are mostly no newer than the base.
   For files with header updates, a comparison takes 167 to 272 ms, against 407 to 526, with equal results. **For the whole profile it gains little**, because most sampled files are truly overwritten.
 - At this rate the profile has over 300 files, and so causes a hold about every 3 minutes. The repository still had 0.96 of the link's bytes after 18 minutes.
-@LED@
+  The detector's base points and the holds keep the overwritten data, and tiering is not the cause: after 210 s with `keep_all_seconds = 30`, 548 MiB were live, against 544 with b17e983.
 
 The run's check for failed maintenance had matched a log message that no longer existed, as had that of `benchmarks.soak`. The two-hour run itself has not been made.
