@@ -39,6 +39,7 @@ Each entry gives a design problem, the options with their numbers, and what fail
 - [Only the cut and the scan overlap the previous window](overlap.md)
 - [A catch-up stays one window, whose steps are streamed](slices.md)
 - [Barriers on 64 simulated shards](shard-relays.md)
+- [A detector of mass changes that keeps up](detector-keeps-up.md)
 
 ## Repository
 

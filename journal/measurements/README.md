@@ -21,6 +21,7 @@ Each entry gives a run or a check, its method and what it found.
 - [The window on separate machines, with local lookups](window-on-local-lookups.md)
 - [An outage of 800 million records](800-million-records.md)
 - [Slow cuts at 40,000 changes per second](slow-cuts-at-full-load.md)
+- [Overwrites after tiered compaction](overwrites-after-tiering.md)
 
 ## Checks
 
