@@ -133,7 +133,7 @@ class Observer:
         def connect_node(node: NodeConfig) -> Client:
             listen_address = node.listen_address if node == local_node else None
             tls = config.primary_tls if self.source else config.backup_tls
-            return Client(listen_address or node.address, tls)
+            return Client(listen_address or node.address, tls, compresses_messages=True)
 
         self.source = None if local_node in config.receivers else open_source(config)
         # A node watches its own site's certificate, and a command all those that its host has.

@@ -19,7 +19,8 @@ from fidsync.rpc.client import Client
 
 class SettingsProbes:
     def __init__(self, addresses: Iterable[str], tls: TlsConfig, request: GetSettings) -> None:
-        self._probes = [Probe(partial(Client(item, tls).call, request)) for item in addresses]
+        clients = [Client(address, tls, compresses_messages=True) for address in addresses]
+        self._probes = [Probe(partial(client.call, request)) for client in clients]
 
     def query_beside(self, read_status: Callable[[], Status]) -> tuple[Status, list[NodeSettings]]:
         """A silent node then costs one timeout, not two. The status gets the versions."""
