@@ -287,6 +287,24 @@ def test_agent_needs_no_new_file_for_settings_that_it_ignores(tmp_path):
         assert "source.file_system" in list_descriptions(file_system="other")[-1]
 
 
+@pytest.mark.parametrize(
+    ("first", "second", "is_different"),
+    [
+        ("s3://old/lab", "s3://new/lab", True),
+        ("/backup", "s3://new/lab", True),
+        ("s3://old/lab", "s3://old/lab/", False),
+        ("/backup", "/mnt/backup", False),
+    ],
+)
+def test_receiver_with_another_bucket_is_reported(tmp_path, first, second, is_different):
+    (path := tmp_path / "fidsync.toml").write_text(render_config("lustre", first, False))
+    config = read_config(path)
+    running = RunningConfig(path, config, "receiver", config.receivers[0].name)
+    settings = running.handlers[GetSettings](GetSettings(includes_details=True))
+    differences = list_differences([settings], replace(config, repository=second))
+    assert any("repository" in item.description for item in differences) == is_different
+
+
 def test_status_judges_by_the_running_objective(create_cluster):
     cluster = create_cluster(
         {"replication": MANUAL_CUTS, "monitoring": {"max_point_age_seconds": 0.001}}
@@ -308,6 +326,24 @@ def test_status_judges_by_the_running_objective(create_cluster):
         wait_until(lambda name=name: re.search(r"age\w* 900.0", read_metrics(cluster, name)))
 
 
+def test_reload_during_a_storage_outage_keeps_the_alert_of_the_age(create_cluster):
+    monitoring = {"poll_interval_seconds": 0.2, "max_point_age_seconds": 4}
+    cluster, alert = create_cluster({"monitoring": monitoring}), 'alert{name="point_stale"}'
+
+    def read_metric(name):
+        match = re.search(f"^fidsync_{name} (.*)", read_metrics(cluster, "receiver0"), re.MULTILINE)
+        return float(match[1]) if match else 0
+
+    cluster.run("sync")
+    wait_until(lambda: read_metric("point_id"))
+    os.rename(cluster.config.repository, cluster.directory / "unmounted")
+    wait_until(lambda: read_metric(alert) and not read_metric("point_id"))
+    cluster.update_settings({"monitoring": {"max_point_age_seconds": 2}})
+    reload_nodes(cluster)
+    wait_until(lambda: read_metric("max_point_age_seconds") == 2)
+    assert read_metric(alert)
+
+
 def test_longer_retention_applies_and_a_shorter_one_needs_prune(cluster):
     def reload_retention(seconds):
         cluster.update_settings({"retention": {"keep_all_seconds": seconds}})
@@ -323,6 +359,18 @@ def test_longer_retention_applies_and_a_shorter_one_needs_prune(cluster):
     wait_until(lambda: "prune --save-retention" in list_alerts(cluster))
     assert read_manifest(cluster).retention.keep_all_seconds == 7200
     assert list_process_ids(cluster, "receiver0") == old_ids
+
+
+def test_reload_of_the_former_file_undoes_a_saved_shorter_retention(create_cluster):
+    cluster = create_cluster({"retention": {"keep_monthly_seconds": 9e6}})
+    wait_until(lambda: read_manifest(cluster).retention)
+    cluster.update_settings({"retention": {"keep_monthly_seconds": 0}})
+    cluster.run("prune", "--save-retention", "--no-reclaim")
+    cluster.update_settings({"retention": {"keep_monthly_seconds": 9e6}})
+    warning = cluster.run("check").stdout
+    assert set(reload_nodes(cluster).values()) == {"unchanged"}
+    wait_until(lambda: read_manifest(cluster).retention.keep_monthly_seconds == 9e6, 15)
+    assert "keeps less" in warning and "keeps less" not in cluster.run("check").stdout
 
 
 def test_refusals_change_nothing_and_reveal_no_secret(create_cluster, tmp_path):
@@ -365,6 +413,16 @@ def test_refusals_change_nothing_and_reveal_no_secret(create_cluster, tmp_path):
     finally:
         cluster.config_path.write_text(text)
     assert client.call(GetSettings()).digests == before.digests
+
+
+def test_reload_cannot_move_a_server_to_another_position(create_cluster):
+    cluster = create_cluster()
+    source = read_settings(cluster.config_path)["source"]
+    for key in ("metadata_servers", "storage_servers"):
+        cluster.update_settings({"source": source | {key: source[key][::-1]}})
+        assert "another position" in cluster.run("reload", expected_exit_code=2).stderr
+    cluster.update_settings({"source": source})
+    assert set(reload_nodes(cluster).values()) == {"unchanged"}
 
 
 def test_last_running_sender_is_not_removed(create_cluster):
