@@ -128,7 +128,7 @@ The chunk phase ends after 1.7 s, half of it in uploads, and the publication tak
 ### What became worse
 
 8e32891 against 9a1cea8, in one or two pairs of scaled-down runs of all cases of `benchmarks.isolation` and `benchmarks.byte_costs`, on saturated cores. The other cases were equal within their noise.
-None of these has been diagnosed.
+[The next entry](window-step-7.md#the-cases-that-became-worse) examines them.
 
 | Case | 8e32891 | 9a1cea8 |
 |---|---|---|
