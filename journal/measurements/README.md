@@ -22,6 +22,7 @@ Each entry gives a run or a check, its method and what it found.
 - [An outage of 800 million records](800-million-records.md)
 - [Slow cuts at 40,000 changes per second](slow-cuts-at-full-load.md)
 - [Overwrites after tiered compaction](overwrites-after-tiering.md)
+- [Step 7 by itself, and the cases that became worse](window-step-7.md)
 
 ## Checks
 
