@@ -16,6 +16,7 @@ from fidsync.config import RetentionConfig
 from fidsync.errors import ConfigurationError, CorruptDataError, FidsyncError
 from fidsync.protocol import receiver as messages
 from fidsync.receiver.handlers import HANDLERS
+from fidsync.repository.commits.publication import StalePlanError
 from fidsync.repository.format.manifest import WindowStats, generate_key, get_manifest_key
 from fidsync.repository.format.packs import hash_chunks, read_chunk_data
 from fidsync.repository.format.pending import PendingChanges
@@ -168,7 +169,17 @@ class Primary:
     def put_object(self, key, data):
         self.call(messages.PutObject(key, compute_checksum(data), memoryview(data)))
 
-    def publish_rows(self, table=None, rows=None, time_ns=0, row_point_id=None):
+    def publish_rows(self, *arguments, **options):
+        """The scrub closes the open plan when it records forged chunks as damage."""
+        while True:
+            damage = self.repository.read_manifest().damage
+            try:
+                return self._publish_plan(*arguments, **options)
+            except StalePlanError:
+                if self.repository.read_manifest().damage == damage:
+                    raise
+
+    def _publish_plan(self, table=None, rows=None, time_ns=0, row_point_id=None):
         state = self.call(messages.GetManifest())
         base, point_id = state.position, state.last_point_id + 1
         cut = replace(base.cut, snapshot_name=f"forged-{state.sequence}", time_ns=time_ns)
