@@ -55,7 +55,8 @@ def parse_arguments():
     )
     add_argument("--lustre", action="store_true", help="write-back; a slow barrier of shards only")
     add_argument("--rare-paths", action="store_true", help="many small tasks; inline log writes")
-    for name in ("shards", "storage_nodes", "senders", "receivers"):
+    add_argument("--reload", action="store_true", help="reconfigure the running nodes too")
+    for name in ("shards", "storage_nodes", "senders", "receivers", "workers"):
         add_argument(f"--{name.replace('_', '-')}", type=int, default=getattr(TrialOptions, name))
     add_argument("--output-directory", type=Path, help="for the archive of each failed trial")
     repository = parser.add_mutually_exclusive_group()
@@ -122,6 +123,7 @@ def run_campaign(arguments, directory, stack):
             storage_nodes=arguments.storage_nodes,
             senders=arguments.senders,
             receivers=arguments.receivers,
+            workers=arguments.workers,
             load_rate=arguments.load_rate,
             load_profile=arguments.load_profile,
             repository=repository_url and f"{repository_url}/{directory.name}-seed{seed}",
@@ -130,6 +132,7 @@ def run_campaign(arguments, directory, stack):
             behaves_like_lustre=arguments.lustre,
             focused_faults=tuple(arguments.focus),
             forces_rare_paths=arguments.rare_paths,
+            reloads_nodes=arguments.reload,
             is_encrypted=is_encrypted(seed),
         )
         seeds[pool.submit(run_trial, directory / f"seed{seed}", options, fault_count)] = seed

@@ -19,7 +19,10 @@ from fidsync.cluster.launcher import FIDSYNC_COMMAND
 from fidsync.cluster.process import stop_nodes
 from fidsync.cluster.topology import ClusterOptions, apply_options
 from fidsync.config import find_node, read_settings
+from fidsync.errors import UnreachableError
+from fidsync.protocol.settings import GetSettings, Reload
 from fidsync.repository.repository import Repository
+from fidsync.rpc.client import Client
 from fidsync.sim.disk import format_disk
 from tests.faults.disk_probes import probe_disk_calls
 from tests.faults.disks import DurabilityModel, LoopVolume
@@ -38,7 +41,14 @@ from tests.support.waiting import wait_until
 
 PROJECT_DIRECTORY = Path(__file__).parents[2]
 KILL_WITH_PARENT = ["setpriv", "--pdeathsig", "KILL"]
+RELOAD_TIMEOUT_SECONDS = 2
 SPARE_PORTS = range(9000, 9016)  # For added servers. The launcher chooses higher ones.
+
+
+def replace_text(path, text):
+    temporary_path = path.with_suffix(".new")
+    temporary_path.write_text(text)
+    temporary_path.replace(path)
 
 
 class FaultCluster(Cluster):
@@ -54,6 +64,8 @@ class FaultCluster(Cluster):
         self.update_settings(settings)
         self.spare_addresses = [f"{host}:{port}" for port in SPARE_PORTS]
         self._outdated_names = set()  # Senders that were started with other source servers.
+        self.reloads_servers = False  # Otherwise a sender learns of them by its restart.
+        self.unreloaded_names = set()  # Nodes that `heal_faults` reloads.
         self._proxy_addresses = {}
         for name in ("faults", "deleted"):
             (self.directory / name).mkdir()
@@ -120,12 +132,37 @@ class FaultCluster(Cluster):
         self._change_servers(retired_names=(name,))
 
     def update_senders(self, names=None):
-        """Restart the outdated senders among `names`, by default all, with the current servers."""
+        """Give the current servers to the outdated senders among `names`, by default all."""
         for name in sorted(self._outdated_names.intersection(names or self.nodes)):
-            self.kill_nodes([name])
+            if not self.reloads_servers:
+                self.kill_nodes([name])
             self._write_proxied_config(name)
             self.start_nodes(name)
+            if self.reloads_servers:
+                self.reload_nodes([name])
             self._outdated_names.remove(name)
+
+    def reload_nodes(self, names):
+        """Return whether all have answered. `fidsync reload` would refuse the proxied files."""
+        for name in sorted(names):
+            self.unreloaded_names.add(name)
+            client = Client(self.nodes[name].listen_address, self.config.primary_tls)
+            with contextlib.closing(client), contextlib.suppress(UnreachableError):
+                file = client.call(GetSettings(includes_details=True), RELOAD_TIMEOUT_SECONDS).file
+                client.call(Reload(file.digests), RELOAD_TIMEOUT_SECONDS)
+                self.unreloaded_names.remove(name)
+        return self.unreloaded_names.isdisjoint(names)
+
+    @contextlib.contextmanager
+    def omit_node(self, name):
+        """Within the block, no configuration file lists this sender or receiver."""
+        key, files = f"{self.nodes[name].role}s", self._read_config_files()
+        for path, settings in files.items():
+            tables = [table for table in settings[key] if table["name"] != name]
+            replace_text(path, tomli_w.dumps(settings | {key: tables}))
+        yield
+        for path, settings in files.items():
+            replace_text(path, tomli_w.dumps(settings))
 
     def start_nodes(self, *names):
         super().start_nodes(*names)
@@ -174,14 +211,15 @@ class FaultCluster(Cluster):
         self._update_proxies(client_names, "corrupted", server_names)
 
     def set_path_rules(self, **rules):
-        """Change `[paths]`, and kill the senders, which read it only as they start."""
+        """Kill the senders, and change `[paths]` for their restart."""
         self.kill_nodes(self.list_names("sender"))
-        self.update_states(self.list_names("oss"), records_data_reads=True)
-        for path in [self.config_path, *map(self._get_proxied_config_path, self._proxies)]:
-            temporary_path = path.with_suffix(".new")
-            temporary_path.write_text(tomli_w.dumps(read_settings(path) | {"paths": rules}))
-            temporary_path.replace(path)
+        self.write_path_rules(rules)
         self.history.record_event(RulesChanged(rules.get("exclude", [])))
+
+    def write_path_rules(self, rules):
+        self.update_states(self.list_names("oss"), records_data_reads=True)
+        for path, settings in self._read_config_files().items():
+            replace_text(path, tomli_w.dumps(settings | {"paths": rules}))
 
     def cut_backup_power(self, random):
         self.kill_nodes(self.list_names("receiver"))
@@ -212,6 +250,7 @@ class FaultCluster(Cluster):
         self.start_nodes()
         if not self.get_link_settings().is_up:
             self.set_link(is_up=True)
+        wait_until(lambda: self.reload_nodes(self.unreloaded_names))
 
     def _mount_volume(self, name):
         self.volumes[name] = LoopVolume(self.nodes[name].data_directory)
@@ -253,6 +292,10 @@ class FaultCluster(Cluster):
     def _get_proxied_config_path(self, name):
         return self.directory / "faults" / f"{name}.toml"
 
+    def _read_config_files(self):
+        paths = [self.config_path, *map(self._get_proxied_config_path, self._proxies)]
+        return {path: read_settings(path) for path in paths}
+
     def _start_proxy(self, name):
         addresses = self._list_addresses(self.nodes.keys() - {name}) + self.spare_addresses
         command = [sys.executable, "-m", "tests.faults.proxy", *addresses]
@@ -268,7 +311,7 @@ class FaultCluster(Cluster):
         text = self.config_path.read_text()
         for address, proxy_address in self._proxy_addresses[name].items():
             text = text.replace(f'"{address}"', f'"{proxy_address}"')
-        self._get_proxied_config_path(name).write_text(text)
+        replace_text(self._get_proxied_config_path(name), text)
 
     def _list_addresses(self, names):
         return [node.address for node in self.config.list_nodes() if node.name in names]

@@ -148,7 +148,8 @@ def check_path_rules(events, _config):
             continue
         configured = [[]]  # All rules under which a sender can have worked on the window.
         for change in events[RulesChanged]:
-            if change.time_ns < cut.start_ns:
+            is_synced = window.point_id >= (change.first_point_id or math.inf)
+            if is_synced or (change.time_ns < cut.start_ns and not change.keeps_previous):
                 configured = [change.exclude_patterns]
             elif change.time_ns < window.time_ns:
                 configured.append(change.exclude_patterns)

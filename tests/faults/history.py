@@ -190,9 +190,11 @@ class ObjectDamaged(Event):
 
 
 class RulesChanged(Event):
-    """Every sender with other rules had ended by `time_ns`."""
+    """Every sender with other rules had ended by `time_ns`, unless `keeps_previous`."""
 
     exclude_patterns: list[str]
+    keeps_previous: bool = False  # A reload begins, so either rules can apply.
+    first_point_id: int | None = None  # That of a `sync` after the reload. It needs these rules.
 
 
 class PromiseViolated(Event):

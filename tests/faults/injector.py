@@ -12,7 +12,7 @@ from contextlib import closing, suppress
 from fidsync.errors import FidsyncError
 from fidsync.source.factory import open_source
 from tests.faults.history import FaultInjected, FaultsHealed, RecordsDiscarded, StepDiscovered
-from tests.faults.server_faults import ServerFaults
+from tests.faults.reload_faults import ReloadFaults
 
 ROLE_WEIGHTS = {"sender": 5, "receiver": 3, "mds": 2, "oss": 1}
 ROLES = tuple(ROLE_WEIGHTS)
@@ -58,6 +58,8 @@ FAULTS = {
     "add_server": (2, ("mds", "oss")),
     "retire_server": (2, ("mds", "oss")),
     "restore_shard_disk": (1, ("mds",)),
+    "reload_path_rules": (12, ("sender",)),
+    "remove_node": (12, ("sender", "receiver")),
 }
 # These send client operations, so they must precede the other faults of a round, in this order.
 CLIENT_FAULTS = [
@@ -71,13 +73,14 @@ CLIENT_FAULTS = [
 PARTIAL_POINT_FAULTS = {"write_burst", "make_files_unreadable", "stop_storage_server"}
 DIRECTORY_FAULTS = {"fill_backup_disk", "fail_backup_disk", "cut_backup_power"}
 S3_FAULTS = {"damage_cache", "hang_cache"}
+RELOAD_FAULTS = {"reload_path_rules", "remove_node"}
 VOLUME_FAULTS = {"cut_server_power", "cut_primary_power"}
 
 STEP_TIMEOUT_SECONDS = 3
 RECENT_STEP_SECONDS = 15
 
 
-class Injector(ServerFaults):
+class Injector(ReloadFaults):
     """A method named in `FAULTS` injects that fault, and returns the affected nodes."""
 
     def __init__(self, trial):
@@ -95,6 +98,7 @@ class Injector(ServerFaults):
         self._start_ns = 0
         unavailable_faults = set(S3_FAULTS if cluster.repository_directory else DIRECTORY_FAULTS)
         unavailable_faults |= set() if cluster.volumes else VOLUME_FAULTS
+        unavailable_faults |= set() if options.reloads_nodes else RELOAD_FAULTS
         if options.load_rate:
             # The load cannot be paused, and `ViewTables` cannot read past a lost run.
             unavailable_faults |= {"restore_shard_disk", "retire_server", "destroy_run"}

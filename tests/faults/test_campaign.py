@@ -12,7 +12,10 @@ import pytest
 from fidsync.repository.store.minio import FIXED_SERVER_VARIABLE
 from tests.repository.s3_server import require_minio
 
-SOURCE_OPTIONS = "--lustre --rare-paths --features encryption --focus kill_node --repository {path}"
+SOURCE_OPTIONS = (
+    "--lustre --rare-paths --reload --features encryption --focus kill_node --repository {path} "
+    "--workers 4"
+)
 LOAD_OPTIONS = "--load-rate 50 --load-profile lab --spare-source --s3-nodes 4 --s3-host {host}"
 
 

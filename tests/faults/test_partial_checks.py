@@ -64,6 +64,7 @@ def create_status(second, state):
 
 
 CLEAR = create_event(history.RecordsCleared, 11, 0, 9)
+RELOAD = create_event(history.RulesChanged, 3, ["/other"], keeps_previous=True)
 PENDING_LISTING = create_listing(12, 1, pending_point_ids={FID: {2}})
 PACK_LOSS = [
     create_event(history.ObjectDamaged, 10, "pack", True),
@@ -160,6 +161,12 @@ CASES = {
         [*COMPLETE, create_read(10, {})],
         [create_event(history.RulesChanged, 10, ["/other"])],
         [create_event(history.RulesChanged, 3, ["/other"])],
+    ),
+    "outdated rules after a reload and a sync": (
+        "path_rules",
+        [*COMPLETE, create_read(10, {}), RELOAD],
+        [create_event(history.RulesChanged, 11, ["/other"], first_point_id=3)],
+        [create_event(history.RulesChanged, 11, ["/other"], first_point_id=2)],
     ),
     "excluded data is read": (
         "path_rules",

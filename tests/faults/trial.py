@@ -51,6 +51,7 @@ class TrialOptions:
     storage_nodes: int = 2
     senders: int = 2
     receivers: int = 2
+    workers: int | None = None  # Of each sender and receiver. By default 2 if the seed is odd.
     load_rate: int = 0  # Of `fidsync sim load`, beside the recorded clients.
     load_profile: str | None = None
     repository: str | None = None
@@ -58,6 +59,7 @@ class TrialOptions:
     uses_volumes: bool = False
     behaves_like_lustre: bool = False
     forces_rare_paths: bool = False
+    reloads_nodes: bool = False
     is_encrypted: bool = False
     focused_faults: tuple[str, ...] = ()
     planted_bug: str | None = None
@@ -118,7 +120,7 @@ class Trial(contextlib.ExitStack):
             storage_nodes=options.storage_nodes,
             senders=options.senders,
             receivers=options.receivers,
-            workers=2 * (options.seed % 2),
+            workers=2 * (options.seed % 2) if options.workers is None else options.workers,
             repository=options.repository,
         )
         proxied_roles = ("sender",) if options.spares_source else ("sender", "mds")
@@ -127,6 +129,7 @@ class Trial(contextlib.ExitStack):
             directory.mkdir(exist_ok=True)
             settings |= self.enter_context(enable_encryption(directory / "key"))
         self.cluster = FaultCluster(directory, topology, settings, proxied_roles)
+        self.cluster.reloads_servers = options.reloads_nodes
         self._skew_clocks()
         self.config = self.cluster.config
         self.history = self.cluster.history
@@ -207,7 +210,7 @@ class Trial(contextlib.ExitStack):
             fid = source.resolve_path(encode_path(workload.IDLE_DIRECTORY))
             SourceState(source, self.config.replication.consumer).request_resync(fid)
         self.history.record_event(history.IdleResyncRequested(start_ns, len(self.idle_fids)))
-        self._record_sync(RECOVERY_TIMEOUT_SECONDS)
+        self.record_sync()
 
     @contextlib.contextmanager
     def pause_clients(self, except_name=None):
@@ -345,11 +348,11 @@ class Trial(contextlib.ExitStack):
 
         def record_sync():
             with contextlib.suppress(FidsyncError):
-                self._record_sync(timeout_seconds=10, hold_label=next(hold_labels))
+                self.record_sync(timeout_seconds=10, hold_label=next(hold_labels))
 
         def record_path_sync():
             with contextlib.suppress(FidsyncError):
-                self._record_sync(timeout_seconds=10, path=next(sync_paths))
+                self.record_sync(timeout_seconds=10, path=next(sync_paths))
 
         def request_resync():
             with contextlib.suppress(FidsyncError):
@@ -373,16 +376,17 @@ class Trial(contextlib.ExitStack):
         """An excluded path must be refused. Its parent, which no rule matches, then replaces it."""
         if is_excluded(path, self.cluster.load_config().paths.exclude):
             with pytest.raises(ConfigurationError, match="is excluded"):
-                self._record_sync(RECOVERY_TIMEOUT_SECONDS, path=path)
+                self.record_sync(path=path)
             path = CHECKED_ROOT
-        self._record_sync(RECOVERY_TIMEOUT_SECONDS, path=path)
+        self.record_sync(path=path)
 
-    def _record_sync(self, timeout_seconds, hold_label=None, path=None):
+    def record_sync(self, timeout_seconds=RECOVERY_TIMEOUT_SECONDS, hold_label=None, path=None):
         start_ns, paths = time.monotonic_ns(), [encode_path(path)] if path else []
         point_id = request_sync(self.config, timeout_seconds, hold_label, paths)
         self.history.record_event(history.SyncReturned(start_ns, point_id, hold_label, path))
         if path:
             self.reader.read_new_points(repeated_ids=[point_id])
+        return point_id
 
     @contextlib.contextmanager
     def _repeat_action(self, promise, interval_seconds, action):
