@@ -17,6 +17,7 @@ Each entry gives a bug, its cause and its fix.
 - [A backfill job stalls on a slow link that keeps failing](backfill-on-a-flapping-link.md)
 - [Each idle worker had the whole bandwidth limit of its sender](bandwidth-limit-of-idle-workers.md)
 - [A stalled log reader stopped replication](blocked-log.md)
+- [A window renewed its budget before that had started](budget-renewed-during-the-metadata.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A complete point did not list the files whose cached writes it lacked](cached-writes.md)
@@ -48,6 +49,7 @@ Each entry gives a bug, its cause and its fix.
 - [A failback that copied also accepted a later rollback of a server](copying-failback-accepted-a-rollback.md)
 - [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [Counters decreased when a worker restarted](counters-of-a-restarted-worker.md)
+- [Damage that only a merge process had seen](damage-found-by-a-merge-process.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
@@ -80,6 +82,7 @@ Each entry gives a bug, its cause and its fix.
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
 - [Earlier losses hid the overwrite of added files](earlier-losses-hid-a-mass-change.md)
+- [An early scan made the watchdog cancel a long window](early-scan-counted-as-a-repetition.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [The entry count stayed wrong after a lost run](entry-count-after-a-lost-run.md)
 - [The error of an abandoned job stayed in the status](error-of-an-abandoned-job.md)
@@ -281,6 +284,7 @@ Each entry gives a bug, its cause and its fix.
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
 - [A directory that was flagged in every window kept a resync from ending](resync-beside-a-flagged-directory.md)
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
+- [A resync compared a snapshot that preceded its request](resync-on-an-earlier-cut.md)
 - [Retention pruned a replaced version after the rename of an ancestor](retention-after-a-renamed-ancestor.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)
@@ -294,6 +298,8 @@ Each entry gives a bug, its cause and its fix.
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
 - [Two writers deleted both generations of a state](rotation-deleted-both-generations.md)
+- [A rotation that never reached the highest keys](rotation-in-key-order.md)
+- [Rows that a merge separates from their reset](rows-separated-from-their-reset.md)
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
 - [The runbook's rsync left out a file whose name an excluded directory had](rsync-failback-onto-an-excluded-directory.md)
 - [The rsync failback kept hard links that jobs had separated](rsync-failback-separated-links.md)
@@ -326,15 +332,18 @@ Each entry gives a bug, its cause and its fix.
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
 - [`status` did not report a stopped worker](stopped-worker-in-status.md)
 - [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)
+- [A correct delete that was reported as unmatched](superseded-entry-of-a-tombstone.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
+- [A failed release left three snapshots](third-snapshot-after-a-failed-release.md)
 - [Each saved task result had a thread](threads-for-saved-results.md)
 - [`check --time-cut` collided with the coordinator's barrier](trial-cut-collides.md)
 - [Three messages hid their cause](unclear-messages.md)
 - [A directory with damaged entries stopped all points](unlistable-directory.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
+- [The campaign does not see a manifest copy that `verify` creates](unprobed-command-completes-a-commit.md)
 - [A directory that a walk had yet to list was not read again after an error](unread-directory-in-a-walk.md)
 - [An unreadable inode under `paths.exclude` stays pending](unreadable-excluded-inode.md)
 - [A media error on one manifest copy blocked every commit](unreadable-manifest-copy.md)
