@@ -79,8 +79,12 @@ class Procedure(contextlib.ExitStack):
         return check_result(result, expected_exit_code)
 
 
+class TrialTimeoutError(Exception):
+    """Not a `TimeoutError`, which a client would take for that of its socket, and retry."""
+
+
 def raise_timeout(_signal_number, _frame):
-    raise TimeoutError("the trial did not end")
+    raise TrialTimeoutError("the trial did not end")
 
 
 def run_procedure(name, directory, seed, forced_features=()):
