@@ -75,4 +75,4 @@ With resolve and merge tasks forced, the coordinator was killed in the inode ste
 - Sparse FIDs take two bytes each. The plan has the set of written files and is one message, so it exceeds the limit of 256 MiB at about 130 million such files.
 - The coordinator holds a row per span of a larger file, and per replaced name.
 - With `--rare-paths`, the fault campaign forces merge tasks. One trial of 12 faults passed (seed 47001). Seeds 47101 to 47103, with 20 faults each, reached their
-  limit of 310 s in all seven attempts, on five cores of an overloaded machine. No check of the points failed, but those trials lack their final verification. The cause was not isolated.
+  limit of 310 s in all seven attempts, on five cores of an overloaded machine. No check of the points failed, but those trials lack their final verification. [The cause was the load](../measurements/campaign-after-slices.md).
