@@ -23,6 +23,7 @@ Each entry gives a run or a check, its method and what it found.
 - [Slow cuts at 40,000 changes per second](slow-cuts-at-full-load.md)
 - [Overwrites after tiered compaction](overwrites-after-tiering.md)
 - [Step 7 by itself, and the cases that became worse](window-step-7.md)
+- [Fault campaign after the overlap, slices, tiered compaction and the reload](campaign-after-slices.md)
 
 ## Checks
 

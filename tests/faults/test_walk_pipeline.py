@@ -19,6 +19,7 @@ from fidsync.sender.reconciliation.share import WalkShare
 from fidsync.sender.window.budget import Budget
 from fidsync.sender.window.steps import InodeHints
 from tests.faults import workload
+from tests.faults.simulation.flag_scenarios import execute_operations
 from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import OPTIONS, get_path
 from tests.faults.simulation.scheduler import LocalExecutor
@@ -260,3 +261,25 @@ def test_sync_of_a_path_shortens_the_share_of_a_full_walk(accepts_partial):
         simulation._coordinator.sync_requests.poll_request(request)
         assert bool(simulation.run_cycle().position.walk) == accepts_partial
         assert_replicated(simulation)
+
+
+@pytest.mark.parametrize("exceeds_share", [False, True])
+def test_full_comparison_omits_the_name_of_a_lost_inode(exceeds_share):
+    with create_simulation(1, **FAST_OPTIONS) as simulation:
+        config = simulation._config
+        if exceeds_share:
+            config.replication = replace(config.replication, walk_inodes_per_window=3)
+        execute_operations(simulation, "mkdir a", *(f"create a/{index}" for index in range(8)))
+        simulation.finish_replication()
+        parent_fid, fid = get_fid(simulation, "a"), get_fid(simulation, "a/7")
+        execute_operations(simulation, "unlink a/7")
+        simulation.source.lacks_change_list = True
+        simulation.request_resync(workload.IDLE_DIRECTORY)  # It permits reading the idle subtree.
+        for shard in simulation.source.shards:
+            shard.deregister_consumer("fidsync")
+        with add_listed_entry((parent_fid, b"7", fid)):
+            finish_walk(simulation)
+            assert simulation.run_cycle().last_point.is_complete
+        with simulation.open_repository().open_point() as view:
+            assert view.read_inodes(BitMap64([fid])).is_empty()
+            assert view.lookup_entry(parent_fid, b"7") is None

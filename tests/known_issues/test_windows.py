@@ -2,16 +2,12 @@
 
 from unittest import mock
 
-from msgspec.structs import replace
 from pyroaring import BitMap64
 
 from fidsync.repository.format.tables import CHUNKS
-from tests.faults import workload
 from tests.faults.simulation.flag_scenarios import create_tree, execute_operations, fold_operations
-from tests.faults.simulation.run import create_simulation
 from tests.faults.simulation.scenarios import get_path, write_blocks
 from tests.faults.test_isolation import get_fid
-from tests.faults.test_walk_pipeline import FAST_OPTIONS, add_listed_entry, finish_walk
 from tests.known_issues.support import check_promise, parametrize_trigger
 from tests.sender import test_outages
 from tests.sender.test_flag_resolution import replace_links, run_window
@@ -79,26 +75,3 @@ def test_file_whose_names_are_all_excluded_has_no_data(simulation, omits_link):
         chunks = view.read_rows(CHUNKS, BitMap64([get_fid(simulation, "first.tmp")]))
     with check_promise():
         assert chunks.is_empty()
-
-
-@parametrize_trigger("exceeds_share", "a later window keeps the name of an inode that had a row")
-def test_full_comparison_omits_the_name_of_a_lost_inode(exceeds_share):
-    with create_simulation(1, **FAST_OPTIONS) as simulation:
-        config = simulation._config
-        if exceeds_share:
-            config.replication = replace(config.replication, walk_inodes_per_window=3)
-        execute_operations(simulation, "mkdir a", *(f"create a/{index}" for index in range(8)))
-        simulation.finish_replication()
-        parent_fid, fid = get_fid(simulation, "a"), get_fid(simulation, "a/7")
-        execute_operations(simulation, "unlink a/7")
-        simulation.source.lacks_change_list = True
-        simulation.request_resync(workload.IDLE_DIRECTORY)  # It permits reading the idle subtree.
-        for shard in simulation.source.shards:
-            shard.deregister_consumer("fidsync")
-        with add_listed_entry((parent_fid, b"7", fid)):
-            finish_walk(simulation)
-            assert simulation.run_cycle().last_point.is_complete
-        with simulation.open_repository().open_point() as view:
-            assert view.read_inodes(BitMap64([fid])).is_empty()
-            with check_promise():
-                assert view.lookup_entry(parent_fid, b"7") is None

@@ -266,7 +266,7 @@ def _omit_dangling_names(
     steps: WindowSteps, changes: Changes, walk: Walk, metadata: Metadata
 ) -> tuple[Walk, Metadata]:
     """An earlier window has stored the names of pending FIDs, whose inodes it did not read."""
-    fids = (changes.walk.pending_fids & metadata.inodes.unknown_fids) - changes.dirty.removed
+    fids = (changes.walk.pending_fids & metadata.inodes.absent_fids) - changes.dirty.removed
     if not fids:
         return walk, metadata
     directories = to_bitmap(steps.lookup_ancestors(fids).filter(is_in_bitmap(fids))["parent_fid"])
