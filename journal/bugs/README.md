@@ -8,6 +8,7 @@ Each entry gives a bug, its cause and its fix.
 - [`--accept-rollback` on an idle source never ended](acceptance-on-an-idle-source.md)
 - [An accepted rollback was forgotten while its server was down](accepted-rollback-of-a-stopped-server.md)
 - [The agent trusted another user's symlink](agent-symlink-owner.md)
+- [A receiver with another bucket was not reported](another-bucket-was-not-reported.md)
 - [Appends hid a gradual overwrite](appends-during-mass-change.md)
 - [The state was ok while the packs were archived](archived-objects-were-ok.md)
 - [`mount --all` served the attributes and symlinks of a directory that had become private](attributes-in-mount.md)
@@ -17,6 +18,7 @@ Each entry gives a bug, its cause and its fix.
 - [A backfill job stalls on a slow link that keeps failing](backfill-on-a-flapping-link.md)
 - [Each idle worker had the whole bandwidth limit of its sender](bandwidth-limit-of-idle-workers.md)
 - [A stalled log reader stopped replication](blocked-log.md)
+- [A window renewed its budget before that had started](budget-renewed-during-the-metadata.md)
 - [The cache hid a lost run](cache-hid-lost-run.md)
 - [Rows in memory hid a lost run](cached-rows-hid-lost-run.md)
 - [A complete point did not list the files whose cached writes it lacked](cached-writes.md)
@@ -36,6 +38,7 @@ Each entry gives a bug, its cause and its fix.
 - [Two clusters that started together could choose the same port](concurrent-port-choice.md)
 - [Two prunings removed each other's last version](concurrent-prunings.md)
 - [Two hosts finished a restore at once](concurrent-root-attributes.md)
+- [`FIDSYNC_CONFIG` interfered with `--repository`](configuration-variable-and-repository-option.md)
 - [A lost manifest counted as confirmed](confirmation-of-a-lost-manifest.md)
 - [A replaced certificate stayed usable](connections-after-certificate-change.md)
 - [A copy of a rolled-back repository undid a key rotation](copy-after-key-rollback.md)
@@ -48,9 +51,11 @@ Each entry gives a bug, its cause and its fix.
 - [A failback that copied also accepted a later rollback of a server](copying-failback-accepted-a-rollback.md)
 - [A corrupt marker stopped the updates of a copy](corrupt-copy-marker.md)
 - [Counters decreased when a worker restarted](counters-of-a-restarted-worker.md)
+- [Damage that only a merge process had seen](damage-found-by-a-merge-process.md)
 - [A copy that found new damage skipped a key rotation](damaged-copy-skipped-key-rotation.md)
 - [A mirror deleted the output of jobs for a damaged point](damaged-point-replaced-job-output.md)
 - [The dashboard showed file names to every user of its host](dashboard-open-to-local-users.md)
+- [The report of a path omitted excluded files and damage](dataset-report-omitted-exclusions-and-damage.md)
 - [A failed thread start ended a node's work for good](dead-loops.md)
 - [A deep tree that left `paths.exclude` delayed every point](deep-tree-delayed-points.md)
 - [A deep tree crashed `--skip-existing`](deep-tree-merge.md)
@@ -80,12 +85,14 @@ Each entry gives a bug, its cause and its fix.
 - [Senders with different settings raised no alert](differing-sender-settings.md)
 - [The DuckDB recipe returned zeros for excluded files](documented-reader-excluded-files.md)
 - [Earlier losses hid the overwrite of added files](earlier-losses-hid-a-mass-change.md)
+- [An early scan made the watchdog cancel a long window](early-scan-counted-as-a-repetition.md)
 - [A deleted directory without a row kept its entries](entries-of-a-directory-without-a-row.md)
 - [The entry count stayed wrong after a lost run](entry-count-after-a-lost-run.md)
 - [The error of an abandoned job stayed in the status](error-of-an-abandoned-job.md)
 - [Two errors for bad input broke the rules of all commands](errors-for-patterns-and-fids.md)
 - [The estimate of an initial sync included excluded data](estimate-ignores-exclusions.md)
 - [An evicted client's write just before a storage server stopped](evicted-writer-before-outage.md)
+- [Exchanged servers of the simulator gave a complete point with wrong data](exchanged-simulator-servers.md)
 - [The exclusion of a directory got no hold](excluded-directory-got-no-hold.md)
 - [Excluded files are read after the loss of a run with names](excluded-files-read-after-a-lost-run.md)
 - [`restore` called an intact symlink empty](excluded-symlink.md)
@@ -253,6 +260,8 @@ Each entry gives a bug, its cause and its fix.
 - [A reduce task's memory grew with the backlog](reduce-task-memory.md)
 - [A failback that was refused for its locked index ended the running pass](refused-failback-ended-a-pass.md)
 - [A released automatic hold returned](released-hold-returned.md)
+- [A reload ended `point_stale` during a storage outage](reload-ended-the-alert-of-an-outage.md)
+- [A reload left a shorter retention in force](reload-left-a-shorter-retention.md)
 - [A mirror kept a removed `security.` attribute](removed-security-attribute.md)
 - [A mirror was refused once the staging directory of an interrupted update was removed](removed-staging-of-a-mirror.md)
 - [A subtree that left an unreadable directory was empty in complete points](rename-out-of-an-unreadable-directory.md)
@@ -281,6 +290,7 @@ Each entry gives a bug, its cause and its fix.
 - [A resumed restore counted deleted files as restored](resumed-restore-deleted-files.md)
 - [A directory that was flagged in every window kept a resync from ending](resync-beside-a-flagged-directory.md)
 - [A resync of a priority path kept all points partial](resync-delayed-missing-subtrees.md)
+- [A resync compared a snapshot that preceded its request](resync-on-an-earlier-cut.md)
 - [Retention pruned a replaced version after the rename of an ancestor](retention-after-a-renamed-ancestor.md)
 - [Retention pruned the last point before an idle period](retention-after-idle-period.md)
 - [Retention pruned the last exact version of a replaced path](retention-of-replaced-pending-path.md)
@@ -294,6 +304,8 @@ Each entry gives a bug, its cause and its fix.
 - [A rollback into a failover looked like a promotion](rollback-into-a-failover.md)
 - [Senders accepted a repository that lacked a backfill](rollback-of-a-backfill.md)
 - [Two writers deleted both generations of a state](rotation-deleted-both-generations.md)
+- [A rotation that never reached the highest keys](rotation-in-key-order.md)
+- [Rows that a merge separates from their reset](rows-separated-from-their-reset.md)
 - [The rsync failback replaced excluded files with empty ones](rsync-failback-excluded-files.md)
 - [The runbook's rsync left out a file whose name an excluded directory had](rsync-failback-onto-an-excluded-directory.md)
 - [The rsync failback kept hard links that jobs had separated](rsync-failback-separated-links.md)
@@ -326,15 +338,18 @@ Each entry gives a bug, its cause and its fix.
 - [`mirror --status` reports a point for a modified tree](status-of-a-modified-mirror.md)
 - [`status` did not report a stopped worker](stopped-worker-in-status.md)
 - [`--stopped-writer` removed the marker of a writer that was provably running](stopped-writer-of-a-running-batch.md)
+- [A correct delete that was reported as unmatched](superseded-entry-of-a-tombstone.md)
 - [A resumed virtual machine rejoined a shared restore with its old tasks](suspended-host.md)
 - [`sync --path` confirmed a path below a symlink](sync-path-symlink.md)
 - [A truncated sparse file delayed complete points for minutes](tasks-of-a-large-hole.md)
+- [A failed release left three snapshots](third-snapshot-after-a-failed-release.md)
 - [Each saved task result had a thread](threads-for-saved-results.md)
 - [`check --time-cut` collided with the coordinator's barrier](trial-cut-collides.md)
 - [Three messages hid their cause](unclear-messages.md)
 - [A directory with damaged entries stopped all points](unlistable-directory.md)
 - [A brief unmount was recorded as a loss](unmount-recorded-as-loss.md)
 - [One unmounted receiver stopped all replication](unmounted-receiver.md)
+- [The campaign does not see a manifest copy that `verify` creates](unprobed-command-completes-a-commit.md)
 - [A directory that a walk had yet to list was not read again after an error](unread-directory-in-a-walk.md)
 - [An unreadable inode under `paths.exclude` stays pending](unreadable-excluded-inode.md)
 - [A media error on one manifest copy blocked every commit](unreadable-manifest-copy.md)
@@ -342,6 +357,7 @@ Each entry gives a bug, its cause and its fix.
 - [Further automatic holds were in no alert](unreported-automatic-holds.md)
 - [`check` was silent about cached writes and hidden labels](unreported-lustre-client-settings.md)
 - [The first overwrites could precede the held point](unsampled-first-overwrites.md)
+- [A host list with two ranges was not sorted](unsorted-host-lists.md)
 - [A receiver without its mount stopped replication if it started first](unused-repository-in-mount-point.md)
 - [An unverified copy was dropped, or restored with exit code 0](unverified-copy.md)
 - [`verify` passed after the newest manifests were deleted](verify-after-deleted-manifest.md)

@@ -2,6 +2,9 @@
 
 from unittest import mock
 
+from pyroaring import BitMap64
+
+from fidsync.repository.format.tables import CHUNKS
 from tests.faults.simulation.flag_scenarios import create_tree, execute_operations, fold_operations
 from tests.faults.simulation.scenarios import get_path, write_blocks
 from tests.faults.test_isolation import get_fid
@@ -58,3 +61,17 @@ def test_outdated_link_renames_no_file(simulation, has_hard_link):
     fold_operations(simulation, "chmod a/x", "create a/new")
     with replace_links(fid, *links), check_promise():
         run_window(simulation)
+
+
+@parametrize_trigger("omits_link", "a link that the source does not list may not be excluded")
+def test_file_whose_names_are_all_excluded_has_no_data(simulation, omits_link):
+    simulation.change_path_rules({"exclude": ["*.tmp"]})
+    simulation.finish_replication()
+    simulation.source.max_link_count = 1 if omits_link else None
+    write_blocks(simulation, "first.tmp", data_seed=1, block_count=1)
+    execute_operations(simulation, "link first.tmp second.tmp")
+    simulation.finish_replication()
+    with simulation.open_repository().open_point() as view:
+        chunks = view.read_rows(CHUNKS, BitMap64([get_fid(simulation, "first.tmp")]))
+    with check_promise():
+        assert chunks.is_empty()

@@ -17,6 +17,7 @@ EXEMPT_SCRIPTS = {
     "benchmarks/hung_node.py",  # node_faults.py starts it.
     "experiments/lustre_barrier.py",  # These two require a Lustre server.
     "experiments/ost_access_log.py",
+    "experiments/overlay_redirects.py",  # It mounts an overlay, which requires root.
 }
 
 # The slowest start first.
@@ -55,6 +56,10 @@ INVOCATIONS = [
         " && publish --files 2000000 --read-runs 10 --delay 0 --repeats 1"
         " && collect --delay 0 --repeats 1",
         "TREE_FILE_COUNT = 2000; POINT_COUNT = 70; WINDOW_RUN_COUNT = 3; CHANGED_SEGMENT_COUNT = 2",
+    ),
+    Invocation(
+        "benchmarks/mass_changes.py",
+        "build {} --files 3000 --windows 2 --changes 500 --old-fraction 0.1 && detect {} --lag 2",
     ),
     Invocation("benchmarks/retention.py", "--files 2000 --pending 200 --points 40"),
     Invocation(
