@@ -179,6 +179,7 @@ Each entry gives a bug, its cause and its fix.
 - [`fidsync exclude` could not work on Lustre](lustre-exclude.md)
 - [A failback lost the FID of a symlink, and of a long path](lustre-failback-fids.md)
 - [Two changes that the stream filters could miss](lustre-filter-gaps.md)
+- [A truncation that the digest missed, and an unbounded read of the request history](lustre-filter-review.md)
 - [A foreign directory stopped all points](lustre-foreign-directory.md)
 - [An OST that missed the first cut was streamed in full](lustre-full-stream.md)
 - [Limits that only Lustre can remove](lustre-inherent-limits.md)
