@@ -226,6 +226,17 @@ def test_loss_of_most_old_files_holds_the_last_clean_point(repository, change, e
     assert tree.apply_retention() == []
 
 
+def test_overwrite_of_files_with_several_hard_links_holds_the_last_clean_point(repository):
+    tree = Tree(repository)
+    files = tree.create_files(b"/data", 1000)
+    for file in files:
+        for index in range(3):
+            tree.link_inode(b"/data/%b-%d" % (file.name, index), file.fid)
+    clean_id = tree.publish()
+    tree.publish(Tree.overwrite_file, files)
+    assert [change.clean_point_id for change in tree.apply_retention()] == [clean_id]
+
+
 @pytest.mark.parametrize(
     ("change", "file_count", "changed_count", "mtime_ns"),
     [

@@ -111,7 +111,7 @@ def estimate_overwritten_fraction(
 
     That separates encryption and truncation from appends and short updates.
     """
-    files = files.filter("is_written")
+    files = files.filter("is_written").unique("fid")  # A sample has one row for each hard link.
     # A file of which only the inode is pending still has the data of its last exact version.
     base_pending = base.read_rows(PENDING, to_bitmap(files["fid"])).filter(pl.col("length") > 0)
     files = files.join(base_pending, on="fid", how="anti")
