@@ -114,6 +114,25 @@ def test_each_step_prunes_only_points_that_no_examination_needs(repository, monk
     assert [change.clean_point_id for change in changes] == [point_ids[5]]
 
 
+def test_late_cursor_write_of_another_process_skips_no_point(repository, monkeypatch):
+    monkeypatch.setattr(detector, "_WINDOWS_PER_STEP", 2)
+    tree = Tree(repository)
+    files = create_project(tree)
+    tree.publish()
+    tree.apply_retention()
+    stale_counters, point_ids = read_counters(repository.store), []
+    for index in range(12):
+        tree.advance_clock(3000)
+        point_ids.append(tree.publish(Tree.delete_file, files if index == 7 else []))
+    for _ in range(2):
+        tree.apply_retention()
+    assert stale_counters.point_id < list_point_ids(repository)[0]
+    counters.write_counters(repository.store, stale_counters)
+    for _ in range(6):
+        changes = tree.apply_retention()
+    assert [change.clean_point_id for change in changes] == [point_ids[6]]
+
+
 def test_command_examines_all_steps_although_the_cursor_cannot_be_stored(repository, monkeypatch):
     monkeypatch.setattr(detector, "_WINDOWS_PER_STEP", 2)
     monkeypatch.setattr(counters, "write_rotated", lambda *_: None)

@@ -172,6 +172,8 @@ def _advance_cursor(repository: Repository, counters: ChangeCounters) -> _StepRe
 def _reset_invalid_counters(counters: ChangeCounters, points: list[Point]) -> ChangeCounters:
     if points[0].point_id <= counters.point_id <= points[-1].point_id:
         return counters
+    if 0 < counters.point_id < points[0].point_id:  # A slower process can store a pruned cursor.
+        return ChangeCounters(points[0].point_id)
     start_ns = points[-1].clock_ns - _RECOUNT_INTERVAL_NS
     earlier_ids = (point.point_id for point in points if point.clock_ns <= start_ns)
     return ChangeCounters(max(earlier_ids, default=points[0].point_id))
