@@ -1,5 +1,7 @@
 """The detector of mass changes keeps up with publication, and its lag is reported."""
 
+import itertools
+
 import polars as pl
 import pytest
 from pyroaring import BitMap64
@@ -131,6 +133,32 @@ def test_late_cursor_write_of_another_process_skips_no_point(repository, monkeyp
     for _ in range(6):
         changes = tree.apply_retention()
     assert [change.clean_point_id for change in changes] == [point_ids[6]]
+
+
+def test_steps_keep_a_point_before_the_losses_that_the_sample_misses(repository, monkeypatch):
+    monkeypatch.setattr(detector, "_WINDOWS_PER_STEP", 2)
+    tree = Tree(repository)
+    files = create_project(tree)
+    tree.apply_retention()
+    clean_id = [tree.publish() for _ in range(3)][-1]
+    for start, end in itertools.pairwise([0, 1, 2, *range(3, 804, 80)]):
+        tree.advance_clock(150)
+        tree.publish(Tree.delete_file, files[start:end])
+    for _ in range(10):
+        changes = tree.apply_retention()
+    [change] = changes
+    assert change.clean_point_id <= clean_id
+
+
+def test_retention_continues_although_the_cursor_cannot_be_stored(repository, monkeypatch):
+    monkeypatch.setattr(detector, "_WINDOWS_PER_STEP", 2)
+    monkeypatch.setattr(counters, "write_rotated", lambda *_: None)
+    tree = Tree(repository)
+    files = create_project(tree)
+    clean_id = [tree.publish() for _ in range(6)][-1]
+    last_id = tree.publish(Tree.delete_file, files)
+    tree.apply_retention()
+    assert list_point_ids(repository) == [clean_id, last_id]
 
 
 def test_command_examines_all_steps_although_the_cursor_cannot_be_stored(repository, monkeypatch):

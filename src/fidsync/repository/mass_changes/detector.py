@@ -90,7 +90,11 @@ _MAX_CLOCK_SKEW_NS = 3600 * 10**9  # Between the clocks that set change times an
 
 def detect_mass_changes(repository: Repository) -> Callable[[int], bool]:
     """Examine the next step of points. Return whether retention may prune a point ID."""
-    return _run_step(repository)[0]
+    may_prune, counters = _run_step(repository)
+    # A full disk refuses to store the cursor, so the next call would repeat the same step.
+    while counters and read_counters(repository.store).point_id < counters.point_id:
+        may_prune, counters = _run_step(repository, counters)
+    return may_prune
 
 
 def examine_all_points(repository: Repository) -> Callable[[int], bool]:
@@ -160,13 +164,20 @@ def _advance_cursor(repository: Repository, counters: ChangeCounters) -> _StepRe
     protected_ids, end_id = counters.list_protected_ids(end), end.point_id
     if is_behind := end is not points[-1]:
         # Retention measures ages from the last point. An examination in time would have had these.
-        end_id = next(p.point_id for p in points if p.clock_ns >= end.clock_ns - MAX_PAUSE_NS)
-        protected_ids = counters.list_base_ids() | {_find_complete_id(points, end_id)}
+        end_id, base_ids = _find_margin_id(points, end), counters.list_base_ids()
+        protected_ids = base_ids | {_find_complete_id(points, end_id)}
+        # The counters are sampled, so the first losses can precede their bases.
+        protected_ids |= {_find_margin_id(points, p) for p in points if p.point_id in base_ids}
         protected_ids.add(stored_id)  # The cursor stays there if the disk is full.
     return (
         lambda point_id: point_id < end_id and point_id not in protected_ids,
         counters if is_behind else None,
     )
+
+
+def _find_margin_id(points: list[Point], point: Point) -> int:
+    """Return the ID of the first of `points` that is at most `MAX_PAUSE_NS` before `point`."""
+    return next(p.point_id for p in points if p.clock_ns >= point.clock_ns - MAX_PAUSE_NS)
 
 
 def _reset_invalid_counters(counters: ChangeCounters, points: list[Point]) -> ChangeCounters:
