@@ -1,5 +1,7 @@
 """The detector of mass changes keeps up with publication, and its lag is reported."""
 
+import itertools
+
 import polars as pl
 import pytest
 from pyroaring import BitMap64
@@ -112,6 +114,51 @@ def test_each_step_prunes_only_points_that_no_examination_needs(repository, monk
         changes = tree.apply_retention()
     assert read_counters(repository.store).point_id == point_ids[-1]
     assert [change.clean_point_id for change in changes] == [point_ids[5]]
+
+
+def test_late_cursor_write_of_another_process_skips_no_point(repository, monkeypatch):
+    monkeypatch.setattr(detector, "_WINDOWS_PER_STEP", 2)
+    tree = Tree(repository)
+    files = create_project(tree)
+    tree.publish()
+    tree.apply_retention()
+    stale_counters, point_ids = read_counters(repository.store), []
+    for index in range(12):
+        tree.advance_clock(3000)
+        point_ids.append(tree.publish(Tree.delete_file, files if index == 7 else []))
+    for _ in range(2):
+        tree.apply_retention()
+    assert stale_counters.point_id < list_point_ids(repository)[0]
+    counters.write_counters(repository.store, stale_counters)
+    for _ in range(6):
+        changes = tree.apply_retention()
+    assert [change.clean_point_id for change in changes] == [point_ids[6]]
+
+
+def test_steps_keep_a_point_before_the_losses_that_the_sample_misses(repository, monkeypatch):
+    monkeypatch.setattr(detector, "_WINDOWS_PER_STEP", 2)
+    tree = Tree(repository)
+    files = create_project(tree)
+    tree.apply_retention()
+    clean_id = [tree.publish() for _ in range(3)][-1]
+    for start, end in itertools.pairwise([0, 1, 2, *range(3, 804, 80)]):
+        tree.advance_clock(150)
+        tree.publish(Tree.delete_file, files[start:end])
+    for _ in range(10):
+        changes = tree.apply_retention()
+    [change] = changes
+    assert change.clean_point_id <= clean_id
+
+
+def test_retention_continues_although_the_cursor_cannot_be_stored(repository, monkeypatch):
+    monkeypatch.setattr(detector, "_WINDOWS_PER_STEP", 2)
+    monkeypatch.setattr(counters, "write_rotated", lambda *_: None)
+    tree = Tree(repository)
+    files = create_project(tree)
+    clean_id = [tree.publish() for _ in range(6)][-1]
+    last_id = tree.publish(Tree.delete_file, files)
+    tree.apply_retention()
+    assert list_point_ids(repository) == [clean_id, last_id]
 
 
 def test_command_examines_all_steps_although_the_cursor_cannot_be_stored(repository, monkeypatch):
